@@ -58,14 +58,14 @@ func (c *Client) EnrollApprovers(
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.readSpendingKey(ctx)
+	status, err := c.readLinkToExtend(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if status.GetRecoveryKey() == "" {
 		return c.enrollFirstLink(ctx, status, spendingKey, encoded, recoveryKey)
 	}
-	return c.extendChain(ctx, spendingKey, recoveryKey, &statedPolicy{encoded})
+	return c.extendChain(ctx, status, spendingKey, recoveryKey, &statedPolicy{encoded})
 }
 
 // checkImmediateEnrollment refuses a tenant whose first enrollment would be delayed.

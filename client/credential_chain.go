@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -288,24 +290,47 @@ func newSupersededLinkError(status *SpendingKeyStatus) error {
 func (c *Client) ReplaceSpendingKey(
 	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
-	return c.extendChain(ctx, spendingKey, recoveryKey, nil)
+	status, err := c.readLinkToExtend(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.extendChain(ctx, status, spendingKey, recoveryKey, nil)
+}
+
+// certifiedReadTimeout is how long a replacement waits for the witnesses before it reads without them.
+const certifiedReadTimeout = 2 * time.Second
+
+// readLinkToExtend is readSpendingKey that also succeeds during an outage of the witnesses, so that a replacement is
+// in effect before signing resumes. A link that extends an outdated one undoes no later link.
+func (c *Client) readLinkToExtend(ctx context.Context) (*SpendingKeyStatus, error) {
+	certifiedContext, cancel := context.WithTimeout(ctx, certifiedReadTimeout)
+	defer cancel()
+	if status, err := c.readSpendingKey(certifiedContext); err == nil || getContextError(certifiedContext) == nil ||
+		getContextError(ctx) != nil {
+		return status, err
+	}
+	status, err := readAgreed(ctx, c, "spending keys",
+		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
+			return service.GetSpendingKey(ctx, &keyforgev1.GetSpendingKeyRequest{AcceptUncertified: true})
+		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
+	if err != nil && getContextError(ctx) == nil || err == nil && status.GetRecoveryKey() == "" {
+		return c.readSpendingKey(ctx) // Only a certified state justifies a refusal.
+	}
+	return status, cmp.Or(err, c.reloadChains())
 }
 
 // statedPolicy is an approval policy that the caller has named. Its field is nil for no approvers.
 type statedPolicy struct{ policy *protocol.ApprovalPolicy }
 
-// extendChain is ReplaceSpendingKey. It keeps the reported policy if stated is nil.
+// extendChain is ReplaceSpendingKey for the link in status. It keeps the reported policy if stated is nil.
 func (c *Client) extendChain(
-	ctx context.Context, spendingKey crypto.PublicKey, recoveryKey crypto.Signer, stated *statedPolicy,
+	ctx context.Context, status *SpendingKeyStatus, spendingKey crypto.PublicKey, recoveryKey crypto.Signer,
+	stated *statedPolicy,
 ) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(spendingKey)
 	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
 	if err := cmp.Or(keyErr, signerErr); err != nil {
 		return nil, newArgumentError(err)
-	}
-	status, err := c.readSpendingKey(ctx)
-	if err != nil {
-		return nil, err
 	}
 	trusted, err := c.selectChain(status, signerKey)
 	if err != nil {

@@ -147,10 +147,23 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 	// The request is sent even if nothing is pending, because only the leader knows how that enrollment ended. It never
 	// names the next sequence, since a delayed copy would cancel the tenant's next enrollment.
 	id := record.EnrollmentID{Tenant: status.GetTenant(), Sequence: status.GetSequence()}
+	signatures, err := collectSignatures(ctx, id.ComputeCancellationDigest(c.getClusterID()), signer)
+	if err != nil {
+		return nil, err
+	}
+	sendRequest := func(ctx context.Context, service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
+		return service.CancelEnrollment(ctx,
+			&keyforgev1.CancelEnrollmentRequest{Sequence: id.Sequence, Signature: signatures[0]})
+	}
 	var submitErr error
-	result, err := c.submitChange(ctx, isCanceled, func() error {
-		submitErr = c.submitCancellation(ctx, id, signer)
-		return submitErr
+	result, err := broadcastUnlessConfirmed(ctx, c, sendRequest, func() (*SpendingKeyStatus, error) {
+		return c.submitChange(ctx, id.Sequence, isCanceled, func() error {
+			_, submitErr = invokeWithRetry(ctx, c.replicas,
+				func(service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
+					return sendRequest(ctx, service)
+				})
+			return submitErr
+		})
 	})
 	if err == nil && (hasActivatedEnrollment(status, result) || result.GetActivatedAfterDelay() && submitErr != nil) {
 		return nil, newConflictError("nothing was canceled: the enrollment delay has ended, and spending key %s is "+
@@ -162,18 +175,6 @@ func (c *Client) CancelEnrollment(ctx context.Context, signer crypto.Signer) (*S
 			"active; see `keyforge spending-key status`", result.GetActiveKey())
 	}
 	return result, err
-}
-
-func (c *Client) submitCancellation(ctx context.Context, id record.EnrollmentID, signer crypto.Signer) error {
-	signatures, err := collectSignatures(ctx, id.ComputeCancellationDigest(c.getClusterID()), signer)
-	if err != nil {
-		return err
-	}
-	_, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CancelEnrollmentResponse, error) {
-		return service.CancelEnrollment(ctx,
-			&keyforgev1.CancelEnrollmentRequest{Sequence: id.Sequence, Signature: signatures[0]})
-	})
-	return err
 }
 
 // hasActivatedEnrollment reports whether the tenant's latest enrollment has taken effect after a delay. Without a
@@ -208,12 +209,13 @@ func (c *Client) changeEnrollment(
 	if err != nil {
 		return nil, err
 	}
-	return c.submitChange(ctx, isEnrolled, func() error { return submit(status, status.GetSequence()+1) })
+	sequence := status.GetSequence() + 1
+	return c.submitChange(ctx, sequence, isEnrolled, func() error { return submit(status, sequence) })
 }
 
-// submitChange calls submit, and then requires that the status satisfies isChanged.
+// submitChange calls submit for the enrollment with sequence, and then requires that the status satisfies isChanged.
 func (c *Client) submitChange(
-	ctx context.Context, isChanged func(*SpendingKeyStatus) bool, submit func() error,
+	ctx context.Context, sequence uint64, isChanged func(*SpendingKeyStatus) bool, submit func() error,
 ) (status *SpendingKeyStatus, err error) {
 	// A retry conflicts with an attempt that was committed, so the status decides.
 	submitErr := submit()
@@ -226,6 +228,10 @@ func (c *Client) submitChange(
 	if isChanged(status) {
 		_ = c.pinLedger(ctx) // The change is in effect, even if it cannot be pinned.
 		return status, nil
+	}
+	if submitErr == nil && status.GetSequence() > sequence {
+		return nil, newConflictError("the request took effect, but another enrollment has followed it; see `keyforge " +
+			"spending-key status`")
 	}
 	return nil, cmp.Or(submitErr,
 		newVerificationError("a replica confirmed the change of the spending key, but two others do not show it"))

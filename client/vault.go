@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -27,8 +26,7 @@ const (
 )
 
 const (
-	closingPollInterval     = 100 * time.Millisecond
-	reopeningBroadcastDelay = time.Second
+	closingPollInterval = 100 * time.Millisecond
 	// closingLifetime applies to every closing and reopening, because the ledger orders two of them by their expiries.
 	closingLifetime = offlineLifetime
 )
@@ -133,34 +131,23 @@ func (c *Client) requestClosing(ctx context.Context, key *Key, recoveryKey crypt
 	return c.submitClosingRequest(ctx, key, status, false, recoveryKey)
 }
 
-// sendClosingRequest sends a reopening to every endpoint after reopeningBroadcastDelay, or once confirm has failed.
-// Each replica keeps it, so that a faulty leader cannot omit it. confirm receives the first replica's result.
+// sendClosingRequest passes the first replica's result to confirm.
 func (c *Client) sendClosingRequest(
 	ctx context.Context, request *keyforgev1.CloseKeyRequest, confirm func(submitErr error) (*VaultStatus, error),
 ) (*VaultStatus, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	sendRequest := func(ctx context.Context, service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
 		return service.CloseKey(ctx, request)
 	}
-	broadcastReopening := sync.OnceFunc(func() {
-		if !request.GetReopen() || c.GetEndpointCount() == 1 {
-			return
-		}
-		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-		defer cancel()
-		for range callEndpoints(ctx, c, sendRequest) {
-		}
-	})
-	defer time.AfterFunc(reopeningBroadcastDelay, broadcastReopening).Stop()
-	_, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
-		return sendRequest(ctx, service)
-	})
-	status, err := confirm(err)
-	if err != nil {
-		broadcastReopening()
+	submit := func() (*VaultStatus, error) {
+		_, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CloseKeyResponse, error) {
+			return sendRequest(ctx, service)
+		})
+		return confirm(err)
 	}
-	return status, err
+	if !request.GetReopen() {
+		return submit()
+	}
+	return broadcastUnlessConfirmed(ctx, c, sendRequest, submit)
 }
 
 // submitClosingRequest sends the request even if status needs no change, because status may be stale.
@@ -203,8 +190,11 @@ func (c *Client) submitClosingRequest(
 		if status, err = getStatus(ctx, key.VaultID); err != nil || isChanged(status) {
 			return status, err
 		}
-		return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; repeat "+
-			"it if a disaster recovery has just canceled it, or else check this machine's clock, and whether another client "+
-			"changes the vault", key.VaultID, status.GetState()))
+		if submitErr == nil && status.GetSequence() > body.Sequence {
+			return nil, newConflictError("the request took effect, but a later request or a disaster recovery has changed "+
+				"vault %q again, which is now %s", key.VaultID, status.GetState())
+		}
+		return nil, cmp.Or(submitErr, newVerificationError("a replica confirmed the request, but vault %q is %s; check "+
+			"this machine's clock, since an expired closing is void", key.VaultID, status.GetState()))
 	})
 }

@@ -615,8 +615,11 @@ type GetSpendingKeyRequest struct {
 	IncludeActivation bool `protobuf:"varint,1,opt,name=include_activation,json=includeActivation,proto3" json:"include_activation,omitempty"`
 	// Requests enrollment_token in place of all other fields.
 	OnlyEnrollmentToken bool `protobuf:"varint,2,opt,name=only_enrollment_token,json=onlyEnrollmentToken,proto3" json:"only_enrollment_token,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Responds without a quorum of witnesses, with a state that a disaster recovery can undo or has replaced. Use it only
+	// to prepare ReplaceSpendingKey during an outage.
+	AcceptUncertified bool `protobuf:"varint,3,opt,name=accept_uncertified,json=acceptUncertified,proto3" json:"accept_uncertified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyRequest) Reset() {
@@ -659,6 +662,13 @@ func (x *GetSpendingKeyRequest) GetIncludeActivation() bool {
 func (x *GetSpendingKeyRequest) GetOnlyEnrollmentToken() bool {
 	if x != nil {
 		return x.OnlyEnrollmentToken
+	}
+	return false
+}
+
+func (x *GetSpendingKeyRequest) GetAcceptUncertified() bool {
+	if x != nil {
+		return x.AcceptUncertified
 	}
 	return false
 }
@@ -1464,10 +1474,11 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"z\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\xa9\x01\n" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
-	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\"\x8b\a\n" +
+	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\x12-\n" +
+	"\x12accept_uncertified\x18\x03 \x01(\bR\x11acceptUncertified\"\x8b\a\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -2,9 +2,11 @@ package apiserver
 
 import (
 	"cmp"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -28,6 +30,41 @@ func parseApprovals(source *keyforgev1.Approvals) (_ *protocol.SpendingApprovals
 		err = cmp.Or(err, copySpendingSignature(&approvals.Signatures[index], signed, "approvals.signatures"))
 	}
 	return approvals, err
+}
+
+// checkVoidApprovals refuses a request that needs an approval from before the removal of its approver, who has been
+// added again. An approval has no date, but a request that expires early enough may have existed at the removal.
+func (s *server) checkVoidApprovals(request *record.SpendingRequest) error {
+	if request.Approvals == nil {
+		return nil
+	}
+	view := s.Backend.GetView()
+	var remaining []protocol.SpendingSignature
+	var refused error
+	for _, signed := range request.Approvals.Signatures {
+		removalTime, err := s.recentLinks.readRemovalTime(view, request.Tenant, signed.Key)
+		if err != nil {
+			return err
+		}
+		if request.Approvals.Expiry > uint64(removalTime.ToTime().Add(protocol.MaxApprovalLifetime).UnixMilli()) ||
+			time.Until(removalTime.ToTime()) > maxLinkClockLead {
+			remaining = append(remaining, signed)
+		} else {
+			refused = refusal.New(refusal.Rejected, "approver %x was removed at %s, which voids its approval of every request "+
+				"that expires within %v of that; create a new request with the default lifetime", signed.Key, removalTime,
+				protocol.MaxApprovalLifetime)
+		}
+	}
+	if refused == nil {
+		return nil
+	}
+	enrollment, err := view.GetEnrollment(request.Tenant)
+	// The ledger has its own reason to refuse a request whose approvers are not those of the policy.
+	reduced := &record.SpendingRequest{Approvals: &protocol.SpendingApprovals{Signatures: remaining}}
+	if err != nil || enrollment.CheckApprovers(request) != nil || enrollment.CheckApprovers(reduced) == nil {
+		return err
+	}
+	return refused
 }
 
 func encodeKeys(keys []wire.Hex) (encoded []string) {

@@ -16,10 +16,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
@@ -252,5 +254,45 @@ func TestWaitingEnrollmentKeepsTheLinksThatAnotherCommandHasSaved(t *testing.T) 
 			t.Errorf("the state has policy sequence %d and %d links, expected %d and 3", saved.PolicySequence,
 				len(saved.SignedLinks), expected)
 		}
+	})
+}
+
+// SignMessage reports errAdmitted instead of checking the request.
+func (*virtualReplica) SignMessage(context.Context, *signingservice.SignRequest) (signingservice.Signature, error) {
+	return signingservice.Signature{}, errAdmitted
+}
+
+var errAdmitted = refusal.New(refusal.Rejected, "the request has reached the ledger")
+
+func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		host := s.connectClient(t, "alice", s.endpoints...)
+		enrollApprovers := func(keyName string, policy client.ApprovalPolicy) {
+			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey(keyName), policy,
+				ledgertest.GetRecoveryKey("alice")))
+			time.Sleep(time.Second)
+		}
+		createRequest := func(approvers ...string) *client.SignatureRequest {
+			request := protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
+				client.RequestContent{Message: []byte("payment")}))
+			for _, approver := range approvers {
+				requireSuccess(t, request.Approve(deriveSigner(approver+" approver")))
+			}
+			return request
+		}
+		requireResult := func(request *client.SignatureRequest, expectedText string) {
+			t.Helper()
+			requireError(t, selectError(host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"),
+				client.PSBTOptions{})), client.ErrConflict, expectedText)
+		}
+		enrollApprovers("spending", threeApprovers)
+		s.issueTenantKey("alice", "vault")
+		voided, sufficient := createRequest("first", "third"), createRequest("first", "second", "third")
+		enrollApprovers("next", twoApprovers)
+		enrollApprovers("next", threeApprovers)
+		requireResult(voided, "voids its approval")
+		requireResult(sufficient, errAdmitted.Error())
+		requireResult(createRequest("first", "third"), errAdmitted.Error())
 	})
 }

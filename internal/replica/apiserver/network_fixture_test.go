@@ -55,7 +55,7 @@ type virtualService struct {
 	enrollmentCommitDelay atomic.Int64
 	// beforeTenantRecord, if set, runs before the ledger applies a record of SubmitTenantRecord.
 	beforeTenantRecord atomic.Pointer[func()]
-	// omitReopening, if set, replaces the leader's proposal of a reopening.
+	// omitReopening, if set, replaces the leader's proposal of a reopening or a cancellation.
 	omitReopening atomic.Pointer[func(context.Context) error]
 }
 
@@ -66,7 +66,7 @@ type virtualReplica struct {
 	metrics                *prometheus.Registry
 	isIsolated, isImpaired atomic.Bool
 	servedCount            atomic.Int32
-	// reopeningCount counts the reopenings that the replica has received as a follower.
+	// reopeningCount counts the reopenings and cancellations that the replica has received as a follower.
 	reopeningCount atomic.Int32
 	// staleView, if set, is the replica's ledger.
 	staleView atomic.Pointer[ledger.View]

@@ -187,3 +187,64 @@ func TestReopeningOnADivergedLedgerChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestOmittedCancellationReachesEveryFollower(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		alice := s.connectClient(t, "alice", s.endpoints...)
+		s.selectVersionNow(protocol.LatestVersion)
+		s.commitDelayedEnrollment("thief")
+		s.omitReopening.Store(new(func(context.Context) error { return nil }))
+		requireError(t, selectError(alice.CancelEnrollment(t.Context(), nil)), client.ErrVerification, "do not show it")
+		for _, follower := range s.replicas[1:] {
+			if follower.reopeningCount.Load() == 0 {
+				t.Errorf("replica %d lacks the cancellation", follower.index)
+			}
+		}
+	})
+}
+
+func TestObjectionThatAnotherRequestFollowsIsAConflict(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		s.issueTenantKey("alice", "vault")
+		alice := s.connectClient(t, "alice", s.endpoints[0])
+		publicKey := protocoltest.Require(alice.GetKey(t.Context(), "vault")).PublicKey
+		commitClosingRequest := func(isReopening bool) {
+			s.fixture.CommitBody(ledgertest.NewClosingRequest(s.fixture.GetView(), publicKey, "alice", isReopening, time.Now()))
+		}
+		s.omitReopening.Store(new(func(context.Context) error {
+			commitClosingRequest(true)
+			commitClosingRequest(false)
+			return nil
+		}))
+		requireError(t, selectError(alice.ReopenKey(t.Context(), "vault")), client.ErrConflict, "the request took effect")
+		s.commitDelayedEnrollment("thief")
+		s.omitReopening.Store(new(func(context.Context) error {
+			s.commitDelayedEnrollment("second thief")
+			return nil
+		}))
+		requireError(t, selectError(alice.CancelEnrollment(t.Context(), nil)), client.ErrConflict, "another enrollment")
+	})
+}
+
+func TestSpendingKeyIsReplacedDuringAnOutageOfTheWitnesses(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		s.leaseRefusal.Store(&refusal.Error{Reason: refusal.NoQuorum, Message: "no lease"})
+		host := s.connectClient(t, "alice", s.endpoints[0])
+		replaceKey := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			return selectError(host.ReplaceSpendingKey(ctx, derivePublicKey("next"), ledgertest.GetRecoveryKey("alice")))
+		}
+		requireError(t, replaceKey(), client.ErrUnavailable, "no lease")
+		s.requireActiveKey(t, "next")
+		size := s.fixture.GetView().Size
+		requireError(t, replaceKey(), client.ErrUnavailable, "no lease")
+		s.leaseRefusal.Store(nil)
+		if requireSuccess(t, replaceKey()); s.fixture.GetView().Size != size || s.getChain().Latest.Policy == nil {
+			t.Error("a repetition has added a record, or the replacement has dropped the approvers")
+		}
+	})
+}

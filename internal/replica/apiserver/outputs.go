@@ -145,6 +145,10 @@ func (s *server) limitCertification(ctx context.Context, wait func(context.Conte
 func (g outputGate) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
+		if read, isRead := request.Any().(*keyforgev1.GetSpendingKeyRequest); isRead && read.GetAcceptUncertified() &&
+			err == nil {
+			return response, nil
+		}
 		if err := g.releaseOutput(ctx, request.Spec().Procedure, err); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -31,14 +32,22 @@ type recentLinkIndex struct {
 	// linkTimes and signedIndices hold the time of each tenant's last link, and the index of the last that it submitted.
 	linkTimes     map[string]record.Timestamp
 	signedIndices map[string]uint64
+	// policies holds the policy of each tenant's last link, and removalTimes the time of each approver's last removal.
+	policies     map[string]*protocol.ApprovalPolicy
+	removalTimes map[tenantApprover]record.Timestamp
 }
 
-func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHistory, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+type tenantApprover struct{ tenant, key string }
+
+// addNewRecords requires the mutex.
+func (x *recentLinkIndex) addNewRecords(view *ledger.View) error {
 	if recovery := view.GetLatestRecovery(); x.linkTimes == nil || x.recovery != recovery {
 		x.recovery, x.nextIndex, x.barrierTime = recovery, 0, 0
 		x.linkTimes, x.signedIndices = make(map[string]record.Timestamp), make(map[string]uint64)
+		x.policies, x.removalTimes = make(map[string]*protocol.ApprovalPolicy), make(map[tenantApprover]record.Timestamp)
+	}
+	if x.nextIndex >= view.GetRetentionEndIndex() {
+		return nil
 	}
 	var readErr error
 	scanErr := view.ScanRetainedEntries(x.nextIndex, func(retained *state.RetainedEntry) bool {
@@ -48,10 +57,26 @@ func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHis
 		}
 		return readErr == nil
 	})
+	return cmp.Or(scanErr, readErr)
+}
+
+func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHistory, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	err := x.addNewRecords(view)
 	// A link from before protocol version 6 does not say whether an operator returned it.
-	lossIndex := view.GetLatestLoss().Index
-	precedesRecovery := lossIndex > 0 && x.signedIndices[tenant] < max(view.GetWitnessBaseSize(), 1)
-	return linkHistory{x.linkTimes[tenant], x.barrierTime, precedesRecovery}, cmp.Or(scanErr, readErr)
+	precedesRecovery := view.GetLatestLoss().Index > 0 && x.signedIndices[tenant] < view.GetWitnessBaseSize()
+	return linkHistory{x.linkTimes[tenant], x.barrierTime, precedesRecovery}, err
+}
+
+// readRemovalTime returns the time of the last link that has removed approver from the policy of tenant, or 0.
+func (x *recentLinkIndex) readRemovalTime(
+	view *ledger.View, tenant string, approver protocol.SpendingKey,
+) (record.Timestamp, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	err := x.addNewRecords(view)
+	return x.removalTimes[tenantApprover{tenant, string(approver)}], err
 }
 
 func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *record.Record) {
@@ -60,10 +85,20 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 	if index == view.GetLatestLoss().Index || selection != nil && selection.Version == protocol.Version7 {
 		x.barrierTime = entry.Time
 	}
-	if body, isLink := entry.Body.(*record.ExtendChain); isLink {
-		x.linkTimes[body.Chain.Root.Tenant] = entry.Time
-		if !body.IsReturned { // Another operator may still return a higher link.
-			x.signedIndices[body.Chain.Root.Tenant] = index
+	body, isLink := entry.Body.(*record.ExtendChain)
+	if !isLink {
+		return
+	}
+	tenant, policy := body.Chain.Root.Tenant, body.Chain.GetHighestLink().Policy
+	if previous := x.policies[tenant]; previous != nil {
+		for _, approver := range slices.Concat(previous.Approvers, previous.RequiredApprovers) {
+			if policy == nil || !policy.HasApprover(approver) {
+				x.removalTimes[tenantApprover{tenant, string(approver)}] = entry.Time
+			}
 		}
+	}
+	x.linkTimes[tenant], x.policies[tenant] = entry.Time, policy
+	if !body.IsReturned { // Another operator may still return a higher link.
+		x.signedIndices[tenant] = index
 	}
 }

@@ -24,7 +24,8 @@ import (
 func (r *virtualReplica) SubmitTenantRecord(
 	ctx context.Context, _ signature.PublicKey, body record.Body,
 ) (uint64, error) {
-	if request, isRequest := body.(*record.RequestClosing); isRequest && request.IsReopening {
+	request, isRequest := body.(*record.RequestClosing)
+	if _, isCancellation := body.(*record.CancelEnrollment); isCancellation || isRequest && request.IsReopening {
 		if leader, _ := r.GetLeader(); leader != r.index {
 			r.reopeningCount.Add(1)
 			return 0, refusal.ErrNotLeader

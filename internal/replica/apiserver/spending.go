@@ -27,7 +27,7 @@ type SpendingBackend interface {
 	SignMessage(ctx context.Context, request *signingservice.SignRequest) (signingservice.Signature, error)
 	// SubmitTenantRecord commits a record that carries a tenant's signatures, and returns its ledger index. It
 	// refuses a record that would follow the revocation of callerKey, which is zero where acceptsRevokedTenant holds.
-	// A follower returns refusal.ErrNotLeader, but keeps a valid reopening.
+	// A follower returns refusal.ErrNotLeader, but keeps a valid reopening or cancellation.
 	SubmitTenantRecord(ctx context.Context, callerKey signature.PublicKey, body record.Body) (uint64, error)
 	// AttestLink returns what the active operators have signed about the highest link of tenant. A follower serves it.
 	AttestLink(ctx context.Context, tenant string, nonce protocol.Digest) (linkattestation.Result, error)
@@ -148,6 +148,9 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		}
 		body.Approvals = approvals
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message, hiddenTweaks...)
+		if err := s.checkVoidApprovals(body); err != nil {
+			return nil, err
+		}
 		signed, err := s.Backend.SignMessage(ctx, &signingservice.SignRequest{TenantKey: getCaller(ctx).key, Record: body,
 			Message: message, HiddenTweaks: hiddenTweaks, Salt: salt})
 		if err != nil {
@@ -293,15 +296,19 @@ func (s *server) submitEnrollment(ctx context.Context, body *record.Enroll, toke
 func (s *server) CancelEnrollment(
 	ctx context.Context, request *keyforgev1.CancelEnrollmentRequest,
 ) (*keyforgev1.CancelEnrollmentResponse, error) {
+	tenant, err := s.getPossiblyRevokedTenant(ctx)
+	if err != nil {
+		return nil, err
+	}
+	body := &record.CancelEnrollment{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
+	if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
+		return nil, err
+	}
+	if leader, isKnown := s.Backend.GetLeader(); !isKnown || leader != s.ownIndex {
+		// This follower keeps it, in case the leader omits it. The forwarded request reports any error.
+		_, _ = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, body)
+	}
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.CancelEnrollmentResponse, error) {
-		tenant, err := s.getPossiblyRevokedTenant(ctx)
-		if err != nil {
-			return nil, err
-		}
-		body := &record.CancelEnrollment{ID: record.EnrollmentID{Tenant: tenant, Sequence: request.GetSequence()}}
-		if err := copySpendingSignature(&body.Signature, request.GetSignature(), "signature"); err != nil {
-			return nil, err
-		}
 		if getCaller(ctx).tenant == tenant { // A revoked certificate must not block enrollments.
 			if err := s.invalidateEnrollmentToken(ctx, body); err != nil {
 				return nil, err

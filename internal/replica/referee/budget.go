@@ -103,7 +103,7 @@ func (n *Node) estimateCost(peer machine.Peer, worker signature.PublicKey, recei
 		return evidenceCost
 	case *message.LateHeader:
 		return headerCost
-	case *message.ReopeningNotice, *message.SegmentSignature:
+	case *message.ReopeningNotice, *message.CancellationNotice, *message.SegmentSignature:
 		return signatureCost
 	case *message.ApprovalRequest:
 		if !n.process.IsLeader(peer.Index) {

@@ -56,6 +56,9 @@ func (n *Node) SubmitTenantRecordAs(
 	if isRequest && request.IsReopening {
 		n.router.DeliverEvent(closing.ReopeningReceived{Request: request})
 	}
+	if cancellation, isCancellation := body.(*record.CancelEnrollment); isCancellation {
+		n.router.DeliverEvent(signingservice.CancellationReceived{Request: cancellation})
+	}
 	if n.term == nil {
 		done(0, refusal.ErrNotLeader)
 		return

@@ -120,6 +120,7 @@ var prototypes = map[byte]Message{
 	153: (*ExportQuery)(nil),
 	154: (*ExportResponse)(nil),
 	155: (*DelayNotice)(nil),
+	168: (*CancellationNotice)(nil),
 	156: (*LinkReport)(nil),
 	157: (*LinkReceipt)(nil),
 	159: (*CoordinatorNotice)(nil),

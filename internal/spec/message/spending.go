@@ -14,6 +14,11 @@ type ClockReport struct {
 // Transcode implements wire.Value.
 func (m *ClockReport) Transcode(c *wire.Codec) { m.Advance.Transcode(c) }
 
+// CancellationNotice gives another replica a tenant's cancellation of an enrollment, which the sender's ledger lacks.
+type CancellationNotice struct {
+	record.CancelEnrollment
+}
+
 // EnrollmentNotice tells an operator that some tenant has a spending credential, so that exports need an ExportQuery.
 type EnrollmentNotice struct{}
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +54,25 @@ Repeat the command on each of the tenant's hosts. From then on that host refuses
 	return cmd
 }
 
+// replacementReadTimeout is how long an enrollment with --recovery-key waits for the tenant's status.
+const replacementReadTimeout = 3 * time.Second
+
+var errReadOutage = errors.New("the referee serves no reads")
+
+// readStatusOrOutage returns errReadOutage after replacementReadTimeout, if keys has a recovery key.
+func (c *clientInvocation) readStatusOrOutage(ctx context.Context, keys tenantKeys) (*client.SpendingKeyStatus, error) {
+	if keys.recovery == nil {
+		return c.client.GetSpendingKey(ctx)
+	}
+	limited, cancel := context.WithTimeout(ctx, replacementReadTimeout)
+	defer cancel()
+	status, err := c.client.GetSpendingKey(limited)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, errReadOutage
+	}
+	return status, err
+}
+
 func (c *clientInvocation) enrollSpendingKey(
 	ctx context.Context, path string, keys tenantKeys, abandonLostChain bool,
 ) (*client.SpendingKeyStatus, error) {
@@ -64,7 +84,17 @@ func (c *clientInvocation) enrollSpendingKey(
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.client.GetSpendingKey(ctx)
+	status, err := c.readStatusOrOutage(ctx, keys)
+	if errors.Is(err, errReadOutage) { // A leak cannot wait for the witnesses.
+		replaced, replaceErr := c.client.ReplaceSpendingKey(ctx, publicKey, keys.recovery)
+		if !errors.Is(replaceErr, client.ErrConflict) {
+			return replaced, replaceErr
+		}
+		// Only a first enrollment continues.
+		if status, err = c.client.GetSpendingKey(ctx); err != nil || status.GetRecoveryKey() != "" {
+			return nil, replaceErr
+		}
+	}
 	if errors.Is(err, client.ErrLedgerDiverged) && keys.recovery != nil { // A leak cannot wait for `key reconcile`.
 		replaced, replaceErr := c.client.ReplaceSpendingKey(ctx, publicKey, keys.recovery)
 		if errors.Is(replaceErr, client.ErrConflict) || errors.Is(replaceErr, client.ErrVerification) {
@@ -129,8 +159,10 @@ func (c *clientInvocation) selectDefaultRecoveryKey(
 	}
 	publicKey, err := findDefaultRecoveryKey(spendingKeyPath)
 	switch {
-	case publicKey != nil || err != nil:
-		return publicKey, err
+	case err != nil:
+		return nil, err
+	case publicKey != nil:
+		return publicKey, c.checkExistingRecoveryKey(spendingKeyPath+recoveryKeySuffix, status)
 	case status.GetRecoveryKey() != "":
 		if c.client.GetTrustedChain() == nil {
 			fmt.Fprintln(c.stderr, "note: this host checks no key's pin until you repeat the command with the public "+
@@ -152,6 +184,19 @@ func (c *clientInvocation) selectDefaultRecoveryKey(
 	fmt.Fprintf(c.stderr, "Created the recovery key in %s. Move that file offline, and keep a copy: it outranks the "+
 		"spending key, and nothing replaces it. %s%s may stay here.\n", path, path, publicKeySuffix)
 	return key.Public(), nil
+}
+
+// checkExistingRecoveryKey keeps a first enrollment from silently adopting another tenant's file at path.
+func (c *clientInvocation) checkExistingRecoveryKey(path string, status *client.SpendingKeyStatus) error {
+	if status.GetRecoveryKey() != "" || status.GetPendingRecoveryKey() != "" {
+		return nil
+	}
+	if _, err := os.Stat(path); err != nil {
+		return fmt.Errorf("%s%s exists without its private key, and would become the permanent recovery key of tenant %s; "+
+			"pass it in --recovery-key if you have that key, or else delete it", path, publicKeySuffix, status.GetTenant())
+	}
+	fmt.Fprintf(c.stderr, "Using the existing recovery key in %s. Move that file offline, and keep a copy.\n", path)
+	return nil
 }
 
 // checkChainLocation refuses an enrollment that the programs which use the profile's private key could miss. Without

@@ -44,7 +44,7 @@ var messageClasses = map[string]string{
 		OutcomeReferral SegmentRelayRequest ShareStorageQuery`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
-		KeyCancellation KeyRequest KeyResponse KeyVerification
+		CancellationNotice KeyCancellation KeyRequest KeyResponse KeyVerification
 		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
 		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
 		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame

@@ -20,6 +20,10 @@ const (
 	maxClockLead = 10 * time.Minute
 	// repeatedDelayDivisor bounds the part of an enrollment delay that a replica repeats after its start.
 	repeatedDelayDivisor = 7
+	// Operators learn of a delay only within maxNoticePeriod of its start, or within that fraction of a shorter delay.
+	// Each counts the whole delay from then on, so it refuses the enrolled key for at most that long.
+	maxNoticePeriod     = time.Minute
+	noticePeriodDivisor = 20
 )
 
 // enrollmentMonitor reads its replica's clock for pending enrollments, and tells operators about enrollments.
@@ -32,7 +36,8 @@ type enrollmentMonitor struct {
 	delayStarts []record.Timestamp
 	clock       *machine.ServiceClock
 	// observations has an entry for the start of each delay in pending.
-	observations map[record.Timestamp]delayObservation
+	observations  map[record.Timestamp]delayObservation
+	cancellations *cancellationRelay
 }
 
 // delayObservation describes the moment at which the replica learned of the start of a delay.
@@ -42,11 +47,13 @@ type delayObservation struct {
 	// minServiceTime is the reading of the clock before which the delay does not end. It makes up for the time before
 	// the observation, in which the referee may have been down.
 	minServiceTime time.Duration
+	// noticeEnd is the reading of the clock from which operators are no longer told of the delay.
+	noticeEnd time.Duration
 }
 
 // StartEnrollmentMonitor makes a replica report its clock for each pending enrollment.
 func StartEnrollmentMonitor(c *Context) {
-	m := &enrollmentMonitor{Context: c}
+	m := &enrollmentMonitor{Context: c, cancellations: startCancellationRelay(c)}
 	m.clock = machine.NewServiceClock(c.Scope, func() bool { return len(m.pending) > 0 })
 	machine.HandleEvent(c, func(event machine.LedgerReplaced) {
 		m.pending = nil
@@ -63,7 +70,7 @@ func StartEnrollmentMonitor(c *Context) {
 		if event.Role == machine.RoleOperator && m.hasActiveTenant {
 			c.Send(event.Key, new(message.EnrollmentNotice))
 		}
-		if starts := m.listRunningDelays(); event.Role == machine.RoleOperator && len(starts) > 0 {
+		if starts := m.listNewDelays(); event.Role == machine.RoleOperator && len(starts) > 0 {
 			c.Send(event.Key, &message.DelayNotice{DelayStarts: starts})
 		}
 	})
@@ -83,11 +90,12 @@ func (m *enrollmentMonitor) loadEnrollments(changeTime record.Timestamp) {
 		m.notifyOperators(new(message.EnrollmentNotice))
 	}
 	m.pending = slices.DeleteFunc(enrollments, func(e *state.Enrollment) bool { return e.Pending == nil })
-	if starts := m.listRunningDelays(); !slices.Equal(starts, m.delayStarts) {
+	m.observeDelays(changeTime)
+	if starts := m.listNewDelays(); !slices.Equal(starts, m.delayStarts) {
 		m.delayStarts = starts
 		m.notifyOperators(&message.DelayNotice{DelayStarts: starts})
 	}
-	m.observeDelays(changeTime)
+	m.cancellations.pruneRequests(m.pending)
 	m.clock.StartProbes()
 	m.scheduleReports()
 }
@@ -107,8 +115,10 @@ func (m *enrollmentMonitor) observeDelays(changeTime record.Timestamp) {
 		observation, isKnown := previous[start]
 		if !isKnown {
 			missedTime := m.WallClock().Sub(max(start, changeTime).ToTime())
-			observation = delayObservation{m.getOutageTime(),
-				m.clock.GetServiceTime() + min(missedTime, m.getDelay()/repeatedDelayDivisor)}
+			now := m.clock.GetServiceTime()
+			observation = delayObservation{outageTime: m.getOutageTime(),
+				minServiceTime: now + min(missedTime, m.getDelay()/repeatedDelayDivisor),
+				noticeEnd:      now + min(maxNoticePeriod, m.getDelay()/noticePeriodDivisor) - max(missedTime, 0)}
 		}
 		m.observations[start] = observation
 	}
@@ -127,14 +137,11 @@ func (m *enrollmentMonitor) notifyOperators(notice message.Message) {
 	}
 }
 
-func (m *enrollmentMonitor) isDelayRunning(start record.Timestamp) bool {
-	return start != 0 && m.WallClock().Before(start.ToTime().Add(m.getDelay()))
-}
-
-// listRunningDelays omits elapsed delays, which a replica that is catching up would restart for new operators.
-func (m *enrollmentMonitor) listRunningDelays() (starts []record.Timestamp) {
+// listNewDelays omits older delays, which an operator with a new disk would count from their beginning again.
+func (m *enrollmentMonitor) listNewDelays() (starts []record.Timestamp) {
 	for _, enrollment := range m.pending {
-		if start := enrollment.Pending.DelayStart; m.isDelayRunning(start) && len(starts) < message.MaxDelayCount {
+		if start := enrollment.Pending.DelayStart; start != 0 && len(starts) < message.MaxDelayCount &&
+			m.clock.GetServiceTime() < m.observations[start].noticeEnd {
 			starts = append(starts, start)
 		}
 	}
@@ -154,7 +161,7 @@ func (m *enrollmentMonitor) sendReports() {
 	now := record.NewTimestamp(m.WallClock())
 	for _, enrollment := range m.pending {
 		start := enrollment.Pending.DelayStart
-		if !hasLeader || start != 0 && !m.hasDelayEnded(start) {
+		if m.cancellations.relayRequest(enrollment.ID) || !hasLeader || start != 0 && !m.hasDelayEnded(start) {
 			continue
 		}
 		approval := protocol.Approval{Signer: uint8(m.ReplicaIndex),
@@ -177,10 +184,13 @@ type pendingAdvance struct {
 	readings quorum.Collector[record.ClockReading]
 }
 
-// StartClockCollector makes the leader propose a record from each quorum of ClockReports.
+// StartClockCollector makes the leader propose a record from each quorum of ClockReports, and each cancellation.
 func StartClockCollector(c *Context) {
 	collector := &clockCollector{c, make(map[string]*pendingAdvance)}
 	machine.HandleMessage(c, machine.RoleReplica, collector.handleReport)
+	machine.HandleEvent(c, func(due cancellationDue) {
+		c.CheckAndPropose(c.NewCommand(due.request), func(uint64, error) {})
+	})
 }
 
 func (c *clockCollector) handleReport(_ machine.Peer, report *message.ClockReport) {

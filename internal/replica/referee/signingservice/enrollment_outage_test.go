@@ -5,10 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const shortEnrollmentDelay = 70 * time.Second
@@ -65,4 +69,54 @@ func TestOneRestartingReplicaDoesNotProlongTheEnrollmentDelay(t *testing.T) {
 		f.Loop.Advance(5 * time.Second)
 	}
 	f.WaitUntil("the enrollment is active", time.Second, f.isEnrollmentActive)
+}
+
+func TestLeaderCannotOmitACancellation(t *testing.T) {
+	f := startPendingEnrollment(t)
+	getEnrollment := func() *state.Enrollment {
+		return protocoltest.Require(f.Leader.GetView().GetEnrollment(f.Genesis.Tenants[0].Name))
+	}
+	id := getEnrollment().ID
+	f.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = refereetest.HasType[*message.CancellationNotice](m) && m.To == f.Leader.GetIdentityKey()
+	}
+	f.Followers[0].SubmitTenantRecord(&record.CancelEnrollment{ID: id, Signature: *ledgertest.SignDigest(
+		protocoltest.NewKey(id.Tenant).GetSigner(), id.ComputeCancellationDigest(f.Genesis.ClusterID))},
+		func(uint64, error) {})
+	if f.Loop.Advance(shortEnrollmentDelay + 10*time.Second); getEnrollment().Pending == nil {
+		t.Fatalf("the enrollment is %+v, expected that it stays pending under this leader", getEnrollment())
+	}
+	f.Intercept = nil
+	f.WaitUntil("the enrollment is discarded", 2*time.Second, func() bool { return getEnrollment().Pending == nil })
+	f.enrollCredential()
+	f.WaitUntil("the next enrollment is active", shortEnrollmentDelay+5*time.Second, f.isEnrollmentActive)
+}
+
+func TestForgedCancellationDoesNotProlongTheEnrollmentDelay(t *testing.T) {
+	f := startPendingEnrollment(t)
+	id := record.EnrollmentID{Tenant: f.Genesis.Tenants[0].Name, Sequence: 1}
+	forged := record.CancelEnrollment{ID: id, Signature: *ledgertest.SignDigest(successor,
+		id.ComputeCancellationDigest(f.Genesis.ClusterID))}
+	for _, replica := range f.Replicas {
+		if replica != f.Followers[0] {
+			f.SendMessage(f.Followers[0].GetIdentityKey(), replica.GetIdentityKey(),
+				&message.CancellationNotice{CancelEnrollment: forged})
+		}
+	}
+	f.WaitUntil("the enrollment is active", shortEnrollmentDelay, f.isEnrollmentActive)
+}
+
+func TestHoldersWithNewDisksDoNotRepeatTheEnrollmentDelay(t *testing.T) {
+	f := &fixture{Cluster: refereetest.StartCluster(t, refereetest.Options{})}
+	f.createVault()
+	f.enrollCredential()
+	f.Loop.Advance(61 * time.Second)
+	f.WallClockOffset = protocol.DefaultEnrollmentDelay / 2
+	for _, member := range f.GetKey(f.Leader, "vault").Descriptor.Members {
+		f.EmptyDataDirectory(member.Operator)
+		f.Loop.Advance(3 * time.Second)
+	}
+	f.WallClockOffset = protocol.DefaultEnrollmentDelay
+	f.WaitUntil("the enrollment is active", 10*time.Second, f.isEnrollmentActive)
+	f.requireSignature(5 * time.Second)
 }
