@@ -160,6 +160,10 @@ func (r *Reader) findCandidates(set *setState, current []*storedSegment) (candid
 		case s.decodingErr != nil:
 			return nil, fmt.Errorf("decode the %s; check that key_file belongs to this cluster: %w", s, s.decodingErr)
 		case s.entries == nil:
+			if !s.isNeeded && s.isDecodable() { // The wait for listings may have used up the timeout.
+				s.isNeeded = true
+				r.recordProgress()
+			}
 			r.fetchSegment(s, maxDownloadCount)
 			wait = r.newWaitError(set, "the %s may be acknowledged, and witnesses have returned %d of the %d pieces that "+
 				"it needs", s, len(s.pieces), s.header.DataPieceCount)

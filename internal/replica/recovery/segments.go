@@ -21,6 +21,8 @@ type storedSegment struct {
 	signedDigests []protocol.Digest
 	holders       []holder
 
+	// isNeeded is set once the next entry has waited for pieces that connected witnesses can return.
+	isNeeded   bool
 	pieces     []*segment.Piece
 	isDecoding bool
 	// entries or decodingErr is set once the pieces are decoded.
