@@ -39,7 +39,7 @@ Three fences with two entries were not searched.
 
 `go test ./internal/testbed/witnessmodel -large-bounds -timeout 1h` runs all of them. Removing any of twelve rules causes a violation, which a test checks.
 
-The model omits the last resort, replaced keys, erasure coding with k above 1, reads after a start, and a store that is emptied during a recovery. The simulation covers those with seeds.
+[A second model](emptied-witness-stores.md#checks) has the check after a start. This one omits the last resort, replaced keys, erasure coding with k above 1, and a store that is emptied during a recovery. The simulation covers those with seeds.
 
 ## Corrections to the design
 
