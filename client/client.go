@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -43,6 +44,9 @@ type Config struct {
 	Genesis []byte
 	// Certificate identifies a tenant or an administrator.
 	Certificate Certificate
+	// CertificateTimeout limits a call of the command that holds the key of Certificate, if one does. Zero selects five
+	// minutes, which is also the maximum.
+	CertificateTimeout time.Duration
 	// CheckpointFile names the host's state, which processes may share. The path with the suffix .state keeps the pinned
 	// checkpoint and the TrustedChain, and the one with .authority the signed replacements of keys. New migrates what an
 	// earlier release stored there. A failed save of the checkpoint is logged to slog.Default and repeated.
@@ -206,6 +210,7 @@ func New(settings Config) (*Client, error) {
 	if settings.DialContext == nil {
 		settings.DialContext = new(netdial.Dialer).DialContext
 	}
+	client.replicas.certificates = identity.NewCertificateSource(certificate, settings.CertificateTimeout)
 	// Fewer endpoints than replicas may be load balancers, where each further link can reach another replica.
 	for index := range max(len(settings.Endpoints), protocol.RefereeCount) {
 		endpoint := settings.Endpoints[index%len(settings.Endpoints)]
@@ -213,10 +218,11 @@ func New(settings Config) (*Client, error) {
 			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
 		client.replicas.addLink(apilink.Options{
-			Address:   endpoint,
-			TLS:       identity.NewReplicaClientConfig(certificate, client.authority),
-			Authority: client.authority,
-			Dial:      settings.DialContext,
+			Address:      endpoint,
+			TLS:          client.replicas.certificates.NewReplicaClientConfig(client.authority),
+			Certificates: client.replicas.certificates,
+			Authority:    client.authority,
+			Dial:         settings.DialContext,
 		})
 	}
 	return client, nil

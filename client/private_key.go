@@ -47,5 +47,5 @@ func (c Certificate) GetTLSCertificate() tls.Certificate {
 
 // NewCommandSigner returns the key that the CLI calls exec:COMMAND. docs/hsm.md specifies the command.
 func NewCommandSigner(command string) (crypto.Signer, error) {
-	return identity.NewCommandSigner(command)
+	return identity.KeyReader{}.NewCommandSigner(command)
 }

@@ -13,6 +13,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 const (
@@ -112,6 +113,8 @@ func (s *retryState) handleFailure(
 		}
 	case errors.Is(err, ErrLedgerDiverged) || errors.Is(err, errLocalFile):
 		return 0, err
+	case errors.Is(err, identity.ErrCertificateCommand):
+		return 0, unwrapConnectError(err)
 	case refusal != nil && !refusal.isRetryable():
 		return 0, refusal
 	case refusal != nil && !errors.Is(refusal, ErrUnavailable):
@@ -120,6 +123,9 @@ func (s *retryState) handleFailure(
 	case refusal != nil:
 		s.cause, s.wrongServers = fmt.Errorf("%w: %w", ErrUnavailable, refusal), nil
 	case getContextError(ctx) != nil:
+		if replicas.certificates.IsSigning() {
+			s.cause = fmt.Errorf("%w: its command has not exited", identity.ErrCertificateCommand)
+		}
 		return 0, s.explainTimeout(getContextError(ctx))
 	case isInternalError(err):
 		s.cause = err
@@ -148,10 +154,16 @@ func isInternalError(err error) bool {
 	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeInternal
 }
 
-func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, err error) error {
+// unwrapConnectError removes the code that connect puts before the text of a local error.
+func unwrapConnectError(err error) error {
 	if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Unwrap() != nil {
-		err = failure.Unwrap()
+		return failure.Unwrap()
 	}
+	return err
+}
+
+func (s *retryState) recordConnectionError(replicas *replicaSet, index int32, err error) error {
+	err = unwrapConnectError(err)
 	address := replicas.links[index].GetAddress()
 	if !errors.Is(err, apilink.ErrWrongServer) {
 		s.wrongServers = nil

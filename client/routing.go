@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -33,6 +34,8 @@ type replicaSet struct {
 	closed      atomic.Bool
 	// closing, if set, is closed by closeLinks.
 	closing chan struct{}
+	// certificates, if set, serves all links.
+	certificates *identity.CertificateSource
 }
 
 func (s *replicaSet) hasSharedAddresses() bool { return s.endpointCount < protocol.RefereeCount }
@@ -134,4 +137,5 @@ func (s *replicaSet) closeLinks() {
 	for _, link := range s.links {
 		link.Close()
 	}
+	s.certificates.Close()
 }

@@ -5,6 +5,8 @@ import (
 	"crypto"
 	"fmt"
 	"io"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 // closureSigner is a crypto.Signer of which fmt prints only addresses, with any verb and in any field.
@@ -29,6 +31,9 @@ func bindSigner(ctx context.Context, signer crypto.Signer) crypto.Signer {
 	return &closureSigner{signer.Public, func(random io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
 		if err := getContextError(ctx); err != nil { // The requests before this call have used the whole timeout.
 			return nil, new(retryState).explainTimeout(err)
+		}
+		if bound, isCommand := identity.BindCommandSigner(ctx, signer); isCommand {
+			return bound.Sign(random, digest, options) // It returns once the command is killed.
 		}
 		var signed []byte
 		var err error

@@ -81,7 +81,7 @@ func readPublicKey(path string) ([]byte, error) {
 	if path == "" {
 		return nil, nil
 	}
-	_, publicKey, err := identity.ReadKeyOrPublicKey(path)
+	_, publicKey, err := identity.KeyReader{}.ReadKeyOrPublicKey(path)
 	if err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (r *loadRun) submitAction(ctx context.Context, action record.Action) error 
 	if err != nil {
 		return err
 	}
-	key, err := identity.OpenIdentityKey(settings.PrivateKey)
+	key, err := identity.KeyReader{}.OpenIdentityKey(settings.PrivateKey)
 	if err != nil {
 		return err
 	}

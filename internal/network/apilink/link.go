@@ -21,6 +21,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -64,6 +65,8 @@ type Options struct {
 	Address string
 	// TLS must authenticate the replica in VerifyConnection.
 	TLS *tls.Config
+	// Certificates, if set, is the source of the certificate in TLS. No timeout of a dial includes the wait for it.
+	Certificates *identity.CertificateSource
 	// Authority, if set, learns the changes that responses carry. The link then refuses replaced keys.
 	Authority *protocol.AuthorityTracker
 	// Dial is optional.
@@ -250,6 +253,11 @@ func (l *Link) getDialAttempt(index int) *dialAttempt {
 }
 
 func (l *Link) dialConnection(dial DialFunc) (*http.ClientConn, error) {
+	if l.options.Certificates != nil {
+		if _, err := l.options.Certificates.GetCertificate(); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 	defer cancel()
 	socket, err := dial(ctx, "tcp", l.options.Address)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -33,7 +34,8 @@ func ParseRefusal(err error) *refusal.Error {
 func IsConnectionError(err error) bool {
 	code := connect.CodeOf(err)
 	if !connect.IsWireError(err) {
-		return code != connect.CodeResourceExhausted // The response exceeded MaxResponseSize.
+		// The code means that the response exceeded MaxResponseSize.
+		return code != connect.CodeResourceExhausted && !errors.Is(err, identity.ErrCertificateCommand)
 	}
 	return code == connect.CodeUnavailable || code == connect.CodeCanceled || code == connect.CodeDeadlineExceeded
 }

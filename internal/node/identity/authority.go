@@ -69,14 +69,18 @@ func learnAuthority(tracker *protocol.AuthorityTracker, chain []*x509.Certificat
 // NewReplicaClientConfig returns a TLS 1.3 client configuration that presents certificate, learns authority changes
 // from the server, and then accepts it only if it has the current key of a replica.
 func NewReplicaClientConfig(certificate tls.Certificate, tracker *protocol.AuthorityTracker) *tls.Config {
+	return (&CertificateSource{certificate: certificate}).NewReplicaClientConfig(tracker)
+}
+
+// NewReplicaClientConfig is the function of that name with the certificates of s.
+func (s *CertificateSource) NewReplicaClientConfig(tracker *protocol.AuthorityTracker) *tls.Config {
 	listReplicaKeys := func() (keys []signature.PublicKey) {
 		for _, referee := range tracker.GetAuthority().Referees {
 			keys = append(keys, referee.Key)
 		}
 		return keys
 	}
-	getCertificate := func() (*tls.Certificate, error) { return &certificate, nil }
-	return newVerifyingConfig(getCertificate, tracker, listReplicaKeys, time.Now)
+	return newVerifyingConfig(s.GetCertificate, tracker, listReplicaKeys, time.Now)
 }
 
 // ReadRootCertificate returns the identity key in the self-signed certificate at path, and the certificate as PEM.

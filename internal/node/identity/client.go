@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -73,13 +74,21 @@ func (c ClientCredentials) WriteCertificate(path string) error {
 	return fileio.CreateFile(path, encodeCertificate(c.Certificate.Certificate[0]), 0o644)
 }
 
-// LoadClientCredentials reads a PEM certificate and its key, which is an argument of OpenIdentityKey.
+// LoadClientCredentials reads a PEM certificate and its key, which is a path or exec:COMMAND. It runs no command:
+// the certificate has the public key, with which each signature is verified.
 func LoadClientCredentials(certificatePath, privateKeyPath string) (*ClientCredentials, error) {
 	certificate, err := readCertificate(certificatePath)
 	if err != nil {
 		return nil, err
 	}
-	key, err := OpenIdentityKey(privateKeyPath)
+	if command, isCommand := strings.CutPrefix(privateKeyPath, fileio.KeyCommandPrefix); isCommand {
+		signer, err := KeyReader{}.parseCommandSigner(command, certificate.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		return combineCredentials(identitySigner{signer}, certificate.Raw), nil
+	}
+	key, err := ReadPrivateKey(privateKeyPath)
 	if err != nil {
 		return nil, err
 	}

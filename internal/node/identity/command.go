@@ -30,17 +30,19 @@ func (b *limitedBuffer) Write(data []byte) (int, error) {
 
 // runCommand passes input to a shell command, and returns its standard output. Its standard error is this process's.
 // No error quotes the command, which may hold a PIN, or its output.
-func runCommand(timeout time.Duration, script string, input []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func runCommand(ctx context.Context, timeout time.Duration, script string, input []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout,
+		fmt.Errorf("its timeout is %v (%w)", timeout, context.DeadlineExceeded))
 	defer cancel()
 	var output limitedBuffer
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &output, os.Stderr
 	command.WaitDelay = outputTimeout
+	killAllOnCancel(command)
 	err := command.Run()
 	switch {
 	case ctx.Err() != nil:
-		return nil, fmt.Errorf("it did not exit within %v", timeout)
+		return nil, fmt.Errorf("it did not exit in time: %w", context.Cause(ctx))
 	case output.err == nil && command.ProcessState != nil && command.ProcessState.Success():
 		return output.content, nil
 	}

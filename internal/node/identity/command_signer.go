@@ -1,6 +1,8 @@
 package identity
 
 import (
+	"cmp"
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -28,28 +30,67 @@ const (
 	maxConcurrentKeyCommands = 8
 )
 
-// commandSigner is a key in an HSM or a KMS. docs/hsm.md specifies the command that reaches it.
-type commandSigner struct {
-	// runOperation is a function so that fmt cannot print the command.
-	runOperation func(operation string, input []byte) ([]byte, error)
-	publicKey    crypto.PublicKey
+// KeyReader opens keys, and limits the commands behind those of the form exec:COMMAND. The zero value is valid.
+type KeyReader struct {
+	// Context, if set, kills the running commands when it ends.
+	Context context.Context
+	// Timeout limits each call of a command. Zero selects keyCommandTimeout, which is also the maximum.
+	Timeout time.Duration
 }
 
-// NewCommandSigner returns the Ed25519 or P-256 key of a shell command, which it runs once now.
-func NewCommandSigner(command string) (crypto.Signer, error) {
+// commandSigner is a key in an HSM or a KMS. docs/hsm.md specifies the command that reaches it.
+type commandSigner struct {
+	// getCommand is a function so that fmt cannot print the command.
+	getCommand func() string
+	slots      chan struct{}
+	reader     KeyReader
+	publicKey  crypto.PublicKey
+}
+
+// BindCommandSigner returns a signer whose commands end with ctx instead of their KeyReader's context and timeout.
+// It returns any other signer unchanged.
+func BindCommandSigner(ctx context.Context, signer crypto.Signer) (_ crypto.Signer, isCommand bool) {
+	if command, isCommand := signer.(*commandSigner); isCommand {
+		return command.bindReader(KeyReader{Context: ctx}), true
+	}
+	return signer, false
+}
+
+func (s *commandSigner) bindReader(reader KeyReader) *commandSigner {
+	return &commandSigner{s.getCommand, s.slots, reader, s.publicKey}
+}
+
+func (s *commandSigner) runOperation(operation string, input []byte) ([]byte, error) {
+	ctx := cmp.Or(s.reader.Context, context.Background())
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the key's command has not started: %w", context.Cause(ctx))
+	}
+	timeout := min(cmp.Or(s.reader.Timeout, keyCommandTimeout), keyCommandTimeout)
+	output, err := runCommand(ctx, timeout, s.getCommand()+" "+operation, input)
+	if err != nil {
+		return nil, fmt.Errorf("the key's command failed with the argument %s: %w", operation, err)
+	}
+	return output, nil
+}
+
+// parseCommandSigner returns a signer without running command. publicKey is nil if it is still unknown.
+func (r KeyReader) parseCommandSigner(command string, publicKey crypto.PublicKey) (*commandSigner, error) {
 	if command = strings.TrimSpace(command); command == "" {
 		return nil, fmt.Errorf("%s is followed by no command", fileio.KeyCommandPrefix)
 	}
-	slots := make(chan struct{}, maxConcurrentKeyCommands)
-	s := &commandSigner{runOperation: func(operation string, input []byte) ([]byte, error) {
-		slots <- struct{}{}
-		defer func() { <-slots }()
-		output, err := runCommand(keyCommandTimeout, command+" "+operation, input)
-		if err != nil {
-			return nil, fmt.Errorf("the key's command failed with the argument %s: %w", operation, err)
-		}
-		return output, nil
-	}}
+	return &commandSigner{func() string { return command }, make(chan struct{}, maxConcurrentKeyCommands), r,
+		publicKey}, nil
+}
+
+// NewCommandSigner returns the Ed25519 or P-256 key of a shell command, which it runs once now.
+func (r KeyReader) NewCommandSigner(command string) (crypto.Signer, error) {
+	s, err := r.parseCommandSigner(command, nil)
+	if err != nil {
+		return nil, err
+	}
 	output, err := s.runOperation("public-key", nil)
 	if err != nil {
 		return nil, err
@@ -111,8 +152,8 @@ func (s *commandSigner) Sign(_ io.Reader, input []byte, _ crypto.SignerOpts) ([]
 			}
 		}
 	}
-	return nil, fmt.Errorf("the key's command printed %d bytes that are no valid signature; with P-256, it must sign its "+
-		"input without hashing it again", len(output))
+	return nil, fmt.Errorf("the key's command printed %d bytes that are no valid signature; it must use the key of "+
+		"its certificate or of public-key and, with P-256, sign its input without hashing it again", len(output))
 }
 
 // convertFixedSignature returns the ASN.1 form of PKCS #11's r and s, and any other value unchanged.
@@ -144,7 +185,7 @@ func (s identitySigner) SignDigest(digest [32]byte) (signature.Signature, error)
 }
 
 // OpenIdentityKey is ReadPrivateKey for a path or for exec:COMMAND.
-func OpenIdentityKey(name string) (signature.Signer, error) {
+func (r KeyReader) OpenIdentityKey(name string) (signature.Signer, error) {
 	command, isCommand := strings.CutPrefix(name, fileio.KeyCommandPrefix)
 	if !isCommand {
 		key, err := ReadPrivateKey(name)
@@ -153,7 +194,7 @@ func OpenIdentityKey(name string) (signature.Signer, error) {
 		}
 		return key, nil
 	}
-	signer, err := NewCommandSigner(command)
+	signer, err := r.NewCommandSigner(command)
 	if err != nil {
 		return nil, err
 	} else if _, isEd25519 := signer.Public().(ed25519.PublicKey); !isEd25519 {

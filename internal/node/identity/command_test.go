@@ -74,11 +74,11 @@ func TestFailingKeyCommandIsRefusedWithItsCause(t *testing.T) {
 	for command, expected := range map[string]string{
 		" ": "no command", "false": "exit status 1", "true": "printed no Ed25519", "yes": "output exceeds",
 	} {
-		if _, err := NewCommandSigner(command); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := new(KeyReader).NewCommandSigner(command); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error of %q is %v, expected %q", command, err, expected)
 		}
 	}
-	if _, err := runCommand(10*time.Millisecond, "exec sleep 60", nil); err == nil ||
+	if _, err := runCommand(t.Context(), 10*time.Millisecond, "exec sleep 60", nil); err == nil ||
 		!strings.Contains(err.Error(), "did not exit") {
 		t.Errorf("the error of a blocked command is %v", err)
 	}

@@ -2,12 +2,13 @@
 //
 // Every party is an Ed25519 identity key, and there is no certificate authority. A daemon's
 // identity key self-signs a root certificate and signs a short-lived leaf, which is renewed in
-// process. A client presents one self-signed certificate. In both cases TLS proves which identity
-// key the peer holds; the genesis and the ledger decide what that key may do.
+// process. A client presents one self-signed certificate, or a leaf if a command holds its key. TLS proves which
+// identity key the peer holds; the genesis and the ledger decide what that key may do.
 package identity
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -109,13 +110,7 @@ func (i *Identity) getLeaf() (*tls.Certificate, error) {
 	if age := now.Sub(i.issuedAt); i.leaf != nil && age >= 0 && age < i.renewalInterval {
 		return i.leaf, nil
 	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Keyforge node"},
-		NotBefore:   now.Add(-maxClockSkew),
-		NotAfter:    now.Add(i.renewalInterval + maxClockSkew),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
+	template := newLeafTemplate(pkix.Name{CommonName: "Keyforge node"}, now, i.renewalInterval)
 	for _, host := range i.hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -123,12 +118,31 @@ func (i *Identity) getLeaf() (*tls.Certificate, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	seed := GenerateSecret()
-	leafKey := ed25519.NewKeyFromSeed(seed[:])
-	encoded, err := x509.CreateCertificate(rand.Reader, template, i.root, leafKey.Public(), i.key.GetSigner())
+	leaf, err := issueLeaf(template, i.root, i.key.GetSigner())
 	if err != nil {
 		return nil, fmt.Errorf("create leaf certificate for hosts %q: %w", i.hosts, err)
 	}
-	i.leaf, i.issuedAt = &tls.Certificate{Certificate: [][]byte{encoded, i.root.Raw}, PrivateKey: leafKey}, now
+	i.leaf, i.issuedAt = leaf, now
 	return i.leaf, nil
+}
+
+func newLeafTemplate(subject pkix.Name, now time.Time, renewalInterval time.Duration) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:     subject,
+		NotBefore:   now.Add(-maxClockSkew),
+		NotAfter:    now.Add(renewalInterval + maxClockSkew),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+}
+
+// issueLeaf returns a new key with the chain of template and root.
+func issueLeaf(template, root *x509.Certificate, rootKey crypto.Signer) (*tls.Certificate, error) {
+	seed := GenerateSecret()
+	leafKey := ed25519.NewKeyFromSeed(seed[:])
+	encoded, err := x509.CreateCertificate(rand.Reader, template, root, leafKey.Public(), rootKey)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Certificate{Certificate: [][]byte{encoded, root.Raw}, PrivateKey: leafKey}, nil
 }

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"context"
 	"crypto/cipher"
 	"encoding/json"
 	"errors"
@@ -52,7 +53,7 @@ func newFileCipher(dataKey Secret) (_ cipher.AEAD, nonce []byte) {
 }
 
 func (w KeyWrapper) unwrapDataKey(wrappedKey []byte) (Secret, error) {
-	output, err := runCommand(wrapCommandTimeout, w.UnwrapCommand, wrappedKey)
+	output, err := runCommand(context.Background(), wrapCommandTimeout, w.UnwrapCommand, wrappedKey)
 	if err != nil {
 		return Secret{}, fmt.Errorf("%w: key_unwrap_command failed: %w", errWrapCommand, err)
 	}
@@ -73,7 +74,7 @@ func (w KeyWrapper) wrapContent(plaintext []byte) ([]byte, error) {
 		return nil, errors.New("writing a wrapped key file needs both key_wrap_command and key_unwrap_command")
 	}
 	dataKey := GenerateSecret()
-	wrappedKey, err := runCommand(wrapCommandTimeout, w.WrapCommand, dataKey[:])
+	wrappedKey, err := runCommand(context.Background(), wrapCommandTimeout, w.WrapCommand, dataKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("%w: key_wrap_command failed: %w", errWrapCommand, err)
 	}

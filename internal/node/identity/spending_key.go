@@ -29,10 +29,13 @@ func WritePublicKey(path string, key crypto.PublicKey) error {
 	return fileio.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: encoded}), 0o644)
 }
 
+// ReadSpendingKey is the method of the zero KeyReader.
+func ReadSpendingKey(path string) (crypto.Signer, error) { return KeyReader{}.ReadSpendingKey(path) }
+
 // ReadSpendingKey reads the first PKCS #8 or SEC 1 private key of a PEM file, such as OpenSSL writes.
 // path may also be exec:COMMAND.
-func ReadSpendingKey(path string) (crypto.Signer, error) {
-	key, _, err := ReadKeyOrPublicKey(path)
+func (r KeyReader) ReadSpendingKey(path string) (crypto.Signer, error) {
+	key, _, err := r.ReadKeyOrPublicKey(path)
 	if key == nil && err == nil {
 		return nil, fmt.Errorf("%s holds only a public key, expected the private key", path)
 	}
@@ -41,9 +44,9 @@ func ReadSpendingKey(path string) (crypto.Signer, error) {
 
 // ReadKeyOrPublicKey is ReadSpendingKey for a file that may hold only a public key in PKIX form.
 // The signer is then nil.
-func ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKey, _ error) {
+func (r KeyReader) ReadKeyOrPublicKey(path string) (_ crypto.Signer, publicKey crypto.PublicKey, _ error) {
 	if command, isCommand := strings.CutPrefix(path, fileio.KeyCommandPrefix); isCommand {
-		signer, err := NewCommandSigner(command)
+		signer, err := r.NewCommandSigner(command)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -14,7 +14,6 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -244,7 +243,7 @@ func isProposalOf[A record.Action](proposal *administration.Proposal) bool {
 
 func (c *adminInvocation) approveProposal(proposal *administration.Proposal) error {
 	for _, path := range c.keyPaths {
-		key, err := identity.OpenIdentityKey(path)
+		key, err := c.keyReader.OpenIdentityKey(path)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -52,6 +53,13 @@ type clientInvocation struct {
 	arguments []string
 	stdout    io.Writer
 	stderr    io.Writer
+	keyReader identity.KeyReader
+}
+
+// newKeyReader returns a reader whose key commands end at a signal, and after --timeout if cmd has that flag.
+func newKeyReader(cmd *cobra.Command) identity.KeyReader {
+	timeout, _ := cmd.Flags().GetDuration("timeout") // It is 0 without the flag.
+	return identity.KeyReader{Context: cmd.Context(), Timeout: timeout}
 }
 
 func addClientFlags(cmd *cobra.Command, defaultTimeout time.Duration) *clientFlags {
@@ -97,6 +105,7 @@ func newClientCommand(
 		if err != nil {
 			return err
 		}
+		settings.CertificateTimeout = flags.timeout
 		if cmd.Annotations[keyCacheAnnotation] == "" {
 			settings.KeyCacheSize = 1
 		}
@@ -105,7 +114,7 @@ func newClientCommand(
 			return err
 		}
 		err = run(cmd.Context(), &clientInvocation{flags, settings, connection, arguments, cmd.OutOrStdout(),
-			cmd.ErrOrStderr()})
+			cmd.ErrOrStderr(), newKeyReader(cmd)})
 		if closeErr := connection.Close(); closeErr != nil {
 			cmd.PrintErrln("warning:", closeErr)
 		}

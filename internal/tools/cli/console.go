@@ -47,6 +47,7 @@ func serveConsole(ctx context.Context, call *clientInvocation, port uint16) erro
 	if err != nil {
 		return err
 	}
+	defer relay.certificates.Close()
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		return err
@@ -71,10 +72,11 @@ func serveConsole(ctx context.Context, call *clientInvocation, port uint16) erro
 
 // consoleRelay forwards GET /TOKEN/PAGE to a replica's console.
 type consoleRelay struct {
-	client    *client.Client
-	endpoints []string
-	transport *http.Transport
-	token     string
+	client       *client.Client
+	endpoints    []string
+	transport    *http.Transport
+	token        string
+	certificates *identity.CertificateSource
 }
 
 func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
@@ -91,9 +93,16 @@ func newConsoleRelay(call *clientInvocation) (*consoleRelay, error) {
 	if protocol.ContainsParty(genesis.Tenants, key) && !tracker.GetAuthority().HasListedAdministratorKey(key) {
 		return nil, fmt.Errorf("%w: the console needs an administrator's profile, or an auditor's", client.ErrAccessDenied)
 	}
-	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), transport: &http.Transport{
-		TLSClientConfig: identity.NewReplicaClientConfig(certificate, tracker), TLSHandshakeTimeout: call.timeout,
-		ResponseHeaderTimeout: call.timeout}}, nil
+	certificates := identity.NewCertificateSource(certificate, call.timeout)
+	dialReplica := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, err := certificates.GetCertificate(); err != nil {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	return &consoleRelay{client: call.client, endpoints: profile.Endpoints, token: rand.Text(), certificates: certificates,
+		transport: &http.Transport{DialContext: dialReplica, TLSClientConfig: certificates.NewReplicaClientConfig(tracker),
+			TLSHandshakeTimeout: call.timeout, ResponseHeaderTimeout: call.timeout}}, nil
 }
 
 func (r *consoleRelay) ServeHTTP(response http.ResponseWriter, request *http.Request) {

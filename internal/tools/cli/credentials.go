@@ -46,7 +46,7 @@ func newCredentialsCommand() *cobra.Command {
 }
 
 func writeCertificate(cmd *cobra.Command, name, path, keyName string) error {
-	key, err := identity.OpenIdentityKey(keyName)
+	key, err := newKeyReader(cmd).OpenIdentityKey(keyName)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
@@ -36,7 +35,7 @@ func newGenesisCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			key, err := identity.OpenIdentityKey(arguments[1])
+			key, err := newKeyReader(cmd).OpenIdentityKey(arguments[1])
 			if err != nil {
 				return err
 			}
@@ -82,7 +81,7 @@ func newGenesisCommand() *cobra.Command {
 
 func signGenesis(cmd *cobra.Command, arguments []string) error {
 	genesis, genesisErr := cluster.ReadUnsignedGenesis(arguments[0])
-	key, keyErr := identity.OpenIdentityKey(arguments[2])
+	key, keyErr := newKeyReader(cmd).OpenIdentityKey(arguments[2])
 	if err := cmp.Or(genesisErr, keyErr); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -37,7 +36,7 @@ no secret of any operator, tenant or administrator.`,
 			}
 			keys := make([]signature.Signer, len(keyPaths))
 			for index, path := range keyPaths {
-				if keys[index], err = identity.OpenIdentityKey(path); err != nil {
+				if keys[index], err = newKeyReader(cmd).OpenIdentityKey(path); err != nil {
 					return err
 				}
 			}

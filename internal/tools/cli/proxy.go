@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/proxy"
 )
 
@@ -33,7 +32,7 @@ Whoever can connect to the socket has the tenant's certificate, and the keys tha
 		var spendingErr, approverErr error
 		server.SpendingKey, spendingErr = readSpendingKeyFlag(cmd)
 		if approverPath != "" {
-			server.ApproverKey, approverErr = identity.ReadSpendingKey(approverPath)
+			server.ApproverKey, approverErr = call.keyReader.ReadSpendingKey(approverPath)
 		}
 		if err := cmp.Or(spendingErr, approverErr); err != nil {
 			return err

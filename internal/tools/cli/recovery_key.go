@@ -58,7 +58,7 @@ func runWithTenantKeys(
 	}
 	var publicKey crypto.PublicKey
 	if flag := cmd.Flags().Lookup("recovery-key"); flag.Changed {
-		if keys.recovery, publicKey, err = identity.ReadKeyOrPublicKey(flag.Value.String()); err != nil {
+		if keys.recovery, publicKey, err = newKeyReader(cmd).ReadKeyOrPublicKey(flag.Value.String()); err != nil {
 			return err
 		}
 	}
@@ -129,7 +129,7 @@ the signature allows, and asks before it signs. Compare the keys that it names w
 			if err != nil {
 				return command.WithExitStatus(command.ExitUsage, err)
 			}
-			key, err := identity.ReadSpendingKey(path)
+			key, err := newKeyReader(cmd).ReadSpendingKey(path)
 			if err != nil {
 				return err
 			}
@@ -157,7 +157,7 @@ the signature allows, and asks before it signs. Compare the keys that it names w
 func findDefaultRecoveryKey(spendingKeyPath string) (crypto.PublicKey, error) {
 	path := spendingKeyPath + recoveryKeySuffix
 	for _, candidate := range []string{path, path + publicKeySuffix} {
-		if _, publicKey, err := identity.ReadKeyOrPublicKey(candidate); !errors.Is(err, fs.ErrNotExist) {
+		if _, publicKey, err := new(identity.KeyReader).ReadKeyOrPublicKey(candidate); !errors.Is(err, fs.ErrNotExist) {
 			return publicKey, err
 		}
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive/archiver"
@@ -92,7 +91,7 @@ func fetchArchiveKey(
 
 func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
 	if !flags.skipRecord {
-		if options.Key, err = identity.OpenIdentityKey(c.keyPaths[0]); err != nil {
+		if options.Key, err = c.keyReader.OpenIdentityKey(c.keyPaths[0]); err != nil {
 			return err
 		}
 	}

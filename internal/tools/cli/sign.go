@@ -13,7 +13,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/chain/bitcoin"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -26,7 +25,7 @@ func readSpendingKeyFlag(cmd *cobra.Command) (crypto.Signer, error) {
 	if !cmd.Flags().Changed("spending-key") {
 		return nil, nil
 	}
-	return identity.ReadSpendingKey(cmd.Flag("spending-key").Value.String())
+	return newKeyReader(cmd).ReadSpendingKey(cmd.Flag("spending-key").Value.String())
 }
 
 // newAuthorizedCommand is newRequestCommand with --spending-key. run receives nil if that optional flag is absent.

@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -64,7 +63,7 @@ type reviewFlags struct {
 }
 
 func addReviewFlags(cmd *cobra.Command) *reviewFlags {
-	f := &reviewFlags{clientFlags: addClientFlags(cmd, readTimeout)}
+	f := &reviewFlags{clientFlags: addClientFlags(cmd, sessionTimeout)}
 	addBitcoinNetworkFlag(cmd, &f.network)
 	cmd.Flags().BoolVar(&f.isOffline, "offline", false, "ignore $"+profileVariable+", and do not verify the vault's name")
 	cmd.MarkFlagsMutuallyExclusive("offline", "profile")
@@ -151,7 +150,7 @@ func (f *approvalFlags) approveRequest(cmd *cobra.Command, path string) error {
 	if path == "-" && (f.outputPath == "" || !f.isConfirmed && f.confirmedDigest == "") {
 		return command.NewUsageError("a request on the standard input needs --output, and --confirm or --yes")
 	}
-	approver, err := identity.ReadSpendingKey(f.keyPath)
+	approver, err := newKeyReader(cmd).ReadSpendingKey(f.keyPath)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -82,7 +81,7 @@ A tenant with a recovery key needs no approval. Any other runs this with the cur
 discarded. The next enrollment or approval withdraws an unused approval.`,
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, current crypto.Signer) error {
-		certificateKey, err := identity.ReadSpendingKey(call.arguments[0])
+		certificateKey, err := call.keyReader.ReadSpendingKey(call.arguments[0])
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
@@ -42,9 +41,9 @@ func (f *approverFlags) isSet() bool {
 	return f.removesApprovers || slices.ContainsFunc(approverFlagNames, f.cmd.Flags().Changed)
 }
 
-func readPublicKeys(paths ...string) (keys []crypto.PublicKey, _ error) {
+func (f *approverFlags) readPublicKeys(paths ...string) (keys []crypto.PublicKey, _ error) {
 	for _, path := range paths {
-		_, key, err := identity.ReadKeyOrPublicKey(path)
+		_, key, err := newKeyReader(f.cmd).ReadKeyOrPublicKey(path)
 		if err != nil {
 			return nil, err
 		}
@@ -55,8 +54,8 @@ func readPublicKeys(paths ...string) (keys []crypto.PublicKey, _ error) {
 
 func (f *approverFlags) readPolicy() (policy client.ApprovalPolicy, err error) {
 	policy.Quorum = f.quorum
-	if policy.Approvers, err = readPublicKeys(f.paths...); err == nil {
-		policy.RequiredApprovers, err = readPublicKeys(f.requiredPaths...)
+	if policy.Approvers, err = f.readPublicKeys(f.paths...); err == nil {
+		policy.RequiredApprovers, err = f.readPublicKeys(f.requiredPaths...)
 	}
 	return policy, err
 }
@@ -69,7 +68,7 @@ func (c *clientInvocation) enrollApprovers(
 	if err != nil {
 		return nil, err
 	}
-	_, spendingKey, err := identity.ReadKeyOrPublicKey(path)
+	_, spendingKey, err := c.keyReader.ReadKeyOrPublicKey(path)
 	if err != nil {
 		return nil, err
 	}

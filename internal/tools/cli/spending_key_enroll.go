@@ -14,7 +14,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -76,7 +75,7 @@ func (c *clientInvocation) readStatusOrOutage(ctx context.Context, keys tenantKe
 func (c *clientInvocation) enrollSpendingKey(
 	ctx context.Context, path string, keys tenantKeys, abandonLostChain bool,
 ) (*client.SpendingKeyStatus, error) {
-	spendingKey, publicKey, err := identity.ReadKeyOrPublicKey(path)
+	spendingKey, publicKey, err := c.keyReader.ReadKeyOrPublicKey(path)
 	if err != nil {
 		return nil, err
 	}

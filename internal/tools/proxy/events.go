@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -15,9 +14,9 @@ const maxEventWait = 5 * time.Minute
 // cursorField is a decimal string, because a cursor needs all 64 bits, which a JavaScript number lacks.
 type cursorField uint64
 
-// UnmarshalText implements encoding.TextUnmarshaler. The empty string is the start.
+// UnmarshalText implements encoding.TextUnmarshaler.
 func (f *cursorField) UnmarshalText(text []byte) error {
-	cursor, err := strconv.ParseUint(cmp.Or(string(text), "0"), 10, 64)
+	cursor, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
 		return fmt.Errorf("after is %.40q, expected the next of an earlier response", text)
 	}
@@ -55,8 +54,10 @@ func (c *call) listEvents(r *listEventsRequest) (map[string]any, error) {
 // waitForEvents returns the first page that has any. It returns an empty one after wait, or at the proxy's shutdown.
 func (c *call) waitForEvents(r *listEventsRequest, wait time.Duration) ([]*client.Event, bool, error) {
 	c.timer.Stop()
-	ctx, cancel := context.WithTimeout(c.ctx, wait)
+	// A deadline would fail requests before it ends ctx: the SDK and the replicas both anticipate it.
+	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
+	defer time.AfterFunc(wait, cancel).Stop()
 	defer context.AfterFunc(c.shutdown, cancel)()
 	var hasEvents bool
 	watch := c.Client.WatchEvents(ctx, client.EventOptions{After: uint64(r.After), OnProgress: func() {

@@ -99,7 +99,8 @@ var methods = map[string]method{
 	"GetStatus":               newMethod(maxSmallRequestSize, (*call).getStatus),
 }
 
-// Serve answers calls until ctx ends. It then closes listener, and lets the running calls finish within Timeout.
+// Serve answers calls until ctx ends. It then closes listener, and waits for the running calls, each of which
+// has its own timeout.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	p.shutdown = ctx
 	server := &http.Server{Handler: http.HandlerFunc(p.serveRequest), ReadHeaderTimeout: transferTimeout,
@@ -111,12 +112,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	case <-ctx.Done():
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.Timeout)
-	defer cancel()
-	if server.Shutdown(drain) != nil {
-		return server.Close()
-	}
-	return nil
+	return server.Shutdown(context.WithoutCancel(ctx))
 }
 
 func (p *Proxy) serveRequest(writer http.ResponseWriter, request *http.Request) {

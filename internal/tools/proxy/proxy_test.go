@@ -64,6 +64,12 @@ func TestAmbiguousRequestIsRefusedBeforeAnyCall(t *testing.T) {
 		{"CreatePSBT", `{"vault_id": "v", "payments": [{"satoshis": 1000, "satoshis": 2000}]}`, "occurs twice"},
 		{"ListKeys", `{"page_size": 0}`, "expected 1 to 1000"},
 		{"ListEvents", `{"after": "-1"}`, "expected the next"},
+		{"ListEvents", `{"after": null}`, "after is empty or null"},
+		{"ListAuditEvents", `{"after": ""}`, "expected the next"},
+		{"ListKeys", `{"after": null}`, "after is empty or null"},
+		{"ListKeys", `{"after": "", "page_size": 0}`, "expected 1 to 1000"},
+		{"GetAddress", `{"vault_id": "v", "chain": "ethereum", "path": " \t"}`, "path is empty or null"},
+		{"Sign", `{"vault_id": "v", "message": "00", "taproot": true, "merkle_root": "0x"}`, "no hexadecimal digits"},
 		{"ListEvents", `{"wait_ms": 300001}`, "expected at most"},
 	} {
 		response, err := caller.Post("http://localhost/"+c.path, "text/plain", strings.NewReader(c.body))

@@ -71,7 +71,7 @@ func checkFields(body []byte) error {
 			return fmt.Errorf("unknown field %.40q", name)
 		case isSeen[name]:
 			return fmt.Errorf("the field %.40s occurs twice", name)
-		case (string(value) == `""` || string(value) == "null") && name != "after":
+		case isBlank(value) && (name != "after" || string(value) != `""`): // The next of an empty ListKeys is "".
 			return fmt.Errorf("the field %.40s is empty or null; omit it for its default", name)
 		default:
 			isSeen[name] = true
@@ -86,6 +86,12 @@ func checkFields(body []byte) error {
 	return nil
 }
 
+// isBlank reports whether value is null, or a string of only white space.
+func isBlank(value json.RawMessage) bool {
+	var text string
+	return (value[0] == '"' || value[0] == 'n') && json.Unmarshal(value, &text) == nil && strings.TrimSpace(text) == ""
+}
+
 // hexField has an optional prefix 0x. It is nil only if it is absent.
 type hexField []byte
 
@@ -95,6 +101,17 @@ func (h *hexField) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf("%.40q is not an even number of hexadecimal digits", text)
 	}
 	return nil
+}
+
+// merkleRootField is a hexField that cannot be empty, which would select BIP 86.
+type merkleRootField []byte
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *merkleRootField) UnmarshalText(text []byte) error {
+	if err := (*hexField)(r).UnmarshalText(text); err != nil || len(*r) > 0 {
+		return err
+	}
+	return errors.New("merkle_root has no hexadecimal digits; omit it for BIP 86")
 }
 
 // requestIDField is 16 bytes in hex, or a UUID.

@@ -9,15 +9,16 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/chain/bitcoin"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 )
 
 // messageFields selects what a key signs.
 type messageFields struct {
-	Message    hexField `json:"message"`
-	Digest     hexField `json:"digest"`
-	Path       string   `json:"path"`
-	Taproot    bool     `json:"taproot"`
-	MerkleRoot hexField `json:"merkle_root"`
+	Message    hexField        `json:"message"`
+	Digest     hexField        `json:"digest"`
+	Path       string          `json:"path"`
+	Taproot    bool            `json:"taproot"`
+	MerkleRoot merkleRootField `json:"merkle_root"`
 }
 
 type psbtFields struct {
@@ -173,7 +174,8 @@ func (c *call) approveSignatureRequest(r *approveRequest) (json.RawMessage, erro
 	if !bytes.Equal(review.Digest, r.Digest) {
 		return nil, newArgumentError("request_digest is not the one that ReviewSignatureRequest returns for this request")
 	}
-	if err := parsed.Approve(c.ApproverKey); err != nil {
+	approver, _ := identity.BindCommandSigner(c.ctx, c.ApproverKey)
+	if err := parsed.Approve(approver); err != nil {
 		return nil, err
 	}
 	return parsed.Encode(), nil

@@ -1,0 +1,64 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+func TestCanceledCommandLeavesNoProcess(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	protocoltest.Require(0, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() {
+		_, err := runCommand(ctx, time.Hour, fmt.Sprintf(`sh -c 'sleep 100 >%s; true'; true`, path), nil)
+		result <- err
+	}()
+	pipe := protocoltest.Require(os.Open(path)) // Returns once the shell's grandchild has the other end.
+	defer pipe.Close()
+	cancel()
+	if err := <-result; !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v, expected the cancellation", err)
+	}
+	protocoltest.Require(0, pipe.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := io.ReadAll(pipe); err != nil {
+		t.Errorf("the grandchild still runs: %v", err)
+	}
+}
+
+func TestCommandPromptsAndIsKilledOnATerminal(t *testing.T) {
+	const variable = "TEST_HAS_TERMINAL"
+	if os.Getenv(variable) != "" {
+		if output, err := runCommand(t.Context(), 30*time.Second, "head -n 1 /dev/tty", nil); string(output) != "1234\n" {
+			t.Errorf("the prompt returned %q and the error %v", output, err)
+		}
+		TestCanceledCommandLeavesNoProcess(t)
+		return
+	}
+	primary := protocoltest.Require(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))
+	defer primary.Close()
+	protocoltest.Require(0, unix.IoctlSetPointerInt(int(primary.Fd()), unix.TIOCSPTLCK, 0))
+	number := protocoltest.Require(unix.IoctlGetInt(int(primary.Fd()), unix.TIOCGPTN))
+	terminal := protocoltest.Require(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|syscall.O_NOCTTY, 0))
+	defer terminal.Close()
+	protocoltest.Require(primary.WriteString("1234\n"))
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env, child.Stdin = append(os.Environ(), variable+"=1"), terminal
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
+	if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), "PASS") {
+		t.Errorf("the test on a terminal failed with %v: %s", err, output)
+	}
+}

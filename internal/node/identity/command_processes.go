@@ -1,0 +1,41 @@
+package identity
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+)
+
+// killAllOnCancel makes the end of command's context kill the processes that it has started too. They get a process
+// group of their own, unless they may prompt on a terminal, which only the foreground group can read.
+func killAllOnCancel(command *exec.Cmd) {
+	if terminal, err := os.Open("/dev/tty"); err == nil {
+		_ = terminal.Close()
+		command.Cancel = func() error { return killProcessTree(command.Process.Pid) }
+		return
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+}
+
+// killProcessTree kills a process and the descendants that /proc lists.
+func killProcessTree(processID int) error {
+	if err := syscall.Kill(processID, syscall.SIGSTOP); err != nil { // A stopped process starts no further child.
+		return err
+	}
+	paths, _ := filepath.Glob("/proc/[0-9]*/stat") // The pattern is valid.
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // The process may have exited.
+		// The state and the parent's ID follow the name, which may contain any character.
+		fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+		if len(fields) > 1 && string(fields[1]) == strconv.Itoa(processID) {
+			if childID, err := strconv.Atoi(filepath.Base(filepath.Dir(path))); err == nil {
+				_ = killProcessTree(childID) // The child may have exited.
+			}
+		}
+	}
+	return syscall.Kill(processID, syscall.SIGKILL)
+}
