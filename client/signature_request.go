@@ -89,6 +89,9 @@ func ParseSignatureRequest(content []byte) (*SignatureRequest, error) {
 		return nil, newArgumentError(fmt.Errorf("expected a request as `keyforge sign --output` writes it: %.200w",
 			cmp.Or(err, errors.New("its format is not "+requestFormat))))
 	}
+	if _, err := r.file.Expiry.MarshalText(); err != nil { // The decoder accepts more than RFC 3339.
+		return nil, newArgumentError(fmt.Errorf("the request's expiry is not an RFC 3339 time: %w", err))
+	}
 	if count := len(r.file.Approvals); count > maxFileApprovalCount {
 		return nil, newArgumentError(fmt.Errorf("the request has %d approvals, expected at most %d", count,
 			maxFileApprovalCount))
@@ -104,14 +107,16 @@ func ParseSignatureRequest(content []byte) (*SignatureRequest, error) {
 			return nil, newArgumentError(fmt.Errorf("the approval of key %.65x is invalid; the request has changed since",
 				signed.Key))
 		}
-		r.addSignature(signed)
+		if err := r.addSignature(signed); err != nil {
+			return nil, err
+		}
 	}
 	return r, nil
 }
 
 // Encode returns the request as a JSON file.
 func (r *SignatureRequest) Encode() []byte {
-	content, _ := json.MarshalIndent(r.file, "", "  ") // It fails only for a year that no decoded time has.
+	content, _ := json.MarshalIndent(r.file, "", "  ") // Only Expiry could fail, which the parser has encoded.
 	return append(content, '\n')
 }
 
@@ -198,11 +203,15 @@ func (r *SignatureRequest) listSignatures() (signatures []protocol.SpendingSigna
 	return signatures
 }
 
-// addSignature keeps one verified approval of each key.
-func (r *SignatureRequest) addSignature(signed protocol.SpendingSignature) {
-	if !slices.ContainsFunc(r.file.Approvals, func(a fileApproval) bool { return bytes.Equal(a.Key, signed.Key) }) {
-		r.file.Approvals = append(r.file.Approvals, fileApproval{Hex(signed.Key), signed.Value})
+// addSignature keeps one verified approval of each key, and no more than ParseSignatureRequest accepts.
+func (r *SignatureRequest) addSignature(signed protocol.SpendingSignature) error {
+	if slices.ContainsFunc(r.file.Approvals, func(a fileApproval) bool { return bytes.Equal(a.Key, signed.Key) }) {
+		return nil
+	} else if len(r.file.Approvals) == maxFileApprovalCount {
+		return newArgumentError(fmt.Errorf("the request already has %d approvals, which is the limit", maxFileApprovalCount))
 	}
+	r.file.Approvals = append(r.file.Approvals, fileApproval{Hex(signed.Key), signed.Value})
+	return nil
 }
 
 // CheckExpiry returns an error unless the request can be approved and submitted now. It refuses a distant expiry, with
@@ -244,10 +253,10 @@ func (r *SignatureRequest) Approve(approver crypto.Signer) error {
 		return err
 	}
 	signed, err := protocol.NewSpendingSignature(approver, plan.digest)
-	if err == nil {
-		r.addSignature(signed)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.addSignature(signed)
 }
 
 // AddApprovals copies the approvals of another copy of the same request.
@@ -261,7 +270,9 @@ func (r *SignatureRequest) AddApprovals(other *SignatureRequest) error {
 		return newArgumentError(fmt.Errorf("it is request %s, expected a copy of request %s", otherPlan.digest, plan.digest))
 	}
 	for _, signed := range other.listSignatures() {
-		r.addSignature(signed)
+		if err := r.addSignature(signed); err != nil {
+			return err
+		}
 	}
 	return nil
 }

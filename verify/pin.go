@@ -18,7 +18,7 @@ type PinReport struct {
 	RecoveryKey string `json:"recovery_key"`
 	// SpendingKey is that of the link with LinkSequence. The recovery key may have signed a later link.
 	SpendingKey  string `json:"spending_key"`
-	LinkSequence uint64 `json:"link_sequence"`
+	LinkSequence uint64 `json:"link_sequence,string"`
 	// ApprovalPolicy is that of the same link, or nil.
 	ApprovalPolicy *auditlog.ApprovalPolicy `json:"approval_policy,omitempty"`
 }

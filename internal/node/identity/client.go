@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
@@ -66,7 +68,10 @@ func CreateClientCredentials(name, certificatePath, privateKeyPath string) (*Cli
 		0o600); err != nil {
 		return nil, err
 	}
-	return credentials, credentials.WriteCertificate(certificatePath)
+	if err := credentials.WriteCertificate(certificatePath); err != nil {
+		return nil, errors.Join(err, os.Remove(privateKeyPath)) // It would not match an existing certificate.
+	}
+	return credentials, nil
 }
 
 // WriteCertificate fails with fs.ErrExist if path exists.

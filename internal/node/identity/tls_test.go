@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -168,4 +169,15 @@ func TestClientCredentialFiles(t *testing.T) {
 func newClientConfig(certificate tls.Certificate, serverKeys []signature.PublicKey) *tls.Config {
 	return newVerifyingConfig(func() (*tls.Certificate, error) { return &certificate, nil }, nil,
 		func() []signature.PublicKey { return serverKeys }, time.Now)
+}
+
+func TestRefusedCredentialsLeaveNoPrivateKey(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("a.crt", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := CreateClientCredentials("a", "a.crt", "a.key")
+	if _, keyErr := os.Stat("a.key"); !errors.Is(err, os.ErrExist) || !errors.Is(keyErr, os.ErrNotExist) {
+		t.Errorf("the error is %v, and that for the key file %v, expected an existing certificate and no key", err, keyErr)
+	}
 }

@@ -74,8 +74,8 @@ type Event struct {
 	// ApprovedBy lists the approvers that signed beside AuthorizedBy.
 	ApprovedBy []wire.Hex `json:"approved_by,omitempty"`
 
-	// Sequence is that of the enrollment, or of the link.
-	Sequence    uint64   `json:"sequence,omitempty"`
+	// Sequence is that of the enrollment, or of the link. With approvers it exceeds the precision of a JSON number.
+	Sequence    uint64   `json:"sequence,omitempty,string"`
 	SpendingKey wire.Hex `json:"spending_key,omitempty"`
 	RecoveryKey wire.Hex `json:"recovery_key,omitempty"`
 	// EndorsedBy is the key that signed beside a certificate: the earlier spending key of an enrollment, the recovery

@@ -34,7 +34,7 @@ func DecodeHex(destination, text []byte, name string) error {
 	return nil
 }
 
-// DecodeJSON fills target from one JSON value. It refuses unknown fields and trailing data.
+// DecodeJSON fills target from one JSON value. It refuses unknown or ambiguous fields, and trailing data.
 func DecodeJSON(content []byte, target any) error {
 	const bytesPerValue = 16 // Every list element has a key, a signature or a secret.
 	if err := CheckJSONLimits(content, bytesPerValue); err != nil {
@@ -48,5 +48,5 @@ func DecodeJSON(content []byte, target any) error {
 	if end := decoder.InputOffset(); len(bytes.Trim(content[end:], " \t\r\n")) > 0 {
 		return fmt.Errorf("trailing data follows the JSON value, which ends at byte %d", end)
 	}
-	return nil
+	return CheckJSONNames(content)
 }

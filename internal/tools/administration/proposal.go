@@ -182,6 +182,23 @@ func (p *Proposal) Approve(key signature.Signer) error {
 	return nil
 }
 
+// AddApprovals copies the signatures of another copy of the same proposal.
+func (p *Proposal) AddApprovals(other *Proposal) error {
+	lists, otherLists := p.listApprovals(), other.listApprovals()
+	if !slices.EqualFunc(lists, otherLists, func(a, b approvalList) bool { return a.digest == b.digest }) ||
+		!slices.Equal(p.authority.Administrators, other.authority.Administrators) {
+		return errors.New("it is another proposal")
+	}
+	for offset, list := range lists {
+		for _, approval := range *otherLists[offset].approvals {
+			if index, found := list.findApproval(int(approval.Signer)); !found {
+				*list.approvals = slices.Insert(*list.approvals, index, approval)
+			}
+		}
+	}
+	return nil
+}
+
 func (p *Proposal) listApprovals() (lists []approvalList) {
 	for _, change := range p.Changes {
 		lists = append(lists, change.listApprovals(p.authority)...)

@@ -1,6 +1,7 @@
 package administration
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -77,4 +78,20 @@ func FuzzParseProposal(f *testing.F) {
 			t.Fatalf("an unsigned proposal has signers %v", proposal.ListSigners())
 		}
 	})
+}
+
+func TestApprovalsOfTwoCopiesAreJoined(t *testing.T) {
+	first, second, other := newTestProposal(), newTestProposal(), newTestProposal()
+	other.Changes = other.Changes[:1]
+	if err := errors.Join(first.Approve(protocoltest.NewKey("carol")), second.Approve(protocoltest.NewKey("alice")),
+		first.AddApprovals(second), first.AddApprovals(second)); err != nil {
+		t.Fatal(err)
+	}
+	parsed := protocoltest.Require(ParseProposal(first.authority.Genesis, protocoltest.Require(first.Encode())))
+	if signers := parsed.ListSigners(); !slices.Equal(signers, []string{"alice", "carol"}) {
+		t.Errorf("the signers are %v, expected alice and carol", signers)
+	}
+	if first.AddApprovals(other) == nil {
+		t.Error("the approvals of another proposal were accepted")
+	}
 }

@@ -201,9 +201,7 @@ func newApproveProposalCommand() *cobra.Command {
 					return err
 				}
 			}
-			return call.approveAndWrite(proposal, func(content []byte) error {
-				return fileio.ReplaceFile(call.arguments[0], content, 0o644)
-			})
+			return call.approveAndUpdate(ctx, proposal, call.arguments[0])
 		})
 }
 
@@ -263,6 +261,26 @@ func (c *adminInvocation) approveAndWrite(proposal *administration.Proposal, wri
 		err = write(content)
 	}
 	if err != nil {
+		return err
+	}
+	return c.printProposal(proposal)
+}
+
+// approveAndUpdate is approveAndWrite for the file at path, which others may have signed since it was read.
+func (c *adminInvocation) approveAndUpdate(ctx context.Context, proposal *administration.Proposal, path string) error {
+	if err := c.approveProposal(proposal); err != nil {
+		return err
+	}
+	if err := fileio.UpdateFile(ctx, path, administration.MaxFileSize, func(content []byte) ([]byte, error) {
+		current, err := administration.ParseProposal(c.genesis, content)
+		if err == nil {
+			err = proposal.AddApprovals(current)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s has changed since it was read; nothing was saved: %w", path, err)
+		}
+		return proposal.Encode()
+	}); err != nil {
 		return err
 	}
 	return c.printProposal(proposal)

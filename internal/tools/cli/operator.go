@@ -99,6 +99,9 @@ it is the stored one, and is marked as unconfirmed.`,
 		if err != nil {
 			return command.WithExitStatus(command.ExitUsage, err)
 		}
+		if err := restrictOutputFile(call.stdout); err != nil {
+			return err
+		}
 		if grantText == "" {
 			return call.printShare(call.client.ExportShare(ctx, publicKey, nil))
 		}

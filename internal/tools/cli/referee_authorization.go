@@ -35,7 +35,8 @@ func authorizeRecovery(
 		return nil, err
 	}
 	proposal, err := call.readProposal(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		changes := []*administration.Change{newActionChange(expected, recoveryValidity)}
 		proposal, err = administration.NewProposal(authority, changes), nil
 	}
@@ -54,7 +55,11 @@ func authorizeRecovery(
 			return nil, command.NewUsageError("a recovery needs %s: pass --proposal FILE",
 				protocol.FormatCount(missingCount, "more administrator", "more administrators"))
 		}
-		err := call.approveAndWrite(proposal, func(content []byte) error { return fileio.ReplaceFile(path, content, 0o644) })
+		if isNew {
+			err = call.approveAndWrite(proposal, func(content []byte) error { return fileio.CreateFile(path, content, 0o644) })
+		} else {
+			err = call.approveAndUpdate(ctx, proposal, path)
+		}
 		return nil, cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
 			"this command", path, protocol.FormatCount(missingCount, "signature", "signatures")))
 	}

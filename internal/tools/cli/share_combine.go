@@ -16,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 	"github.com/fuller-keyforge/keyforge/internal/tools/rescue"
@@ -165,7 +166,8 @@ func visitJSONValues[T any](path, producer string, visit func(*T) (isValid bool)
 		} else if errors.Is(err, io.EOF) {
 			return firstErr
 		}
-		if value := new(T); err != nil || json.Unmarshal(encoded, value) != nil || !visit(value) {
+		value := new(T)
+		if err != nil || json.Unmarshal(encoded, value) != nil || wire.CheckJSONNames(encoded) != nil || !visit(value) {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("%s: value %d %w of %s", path, count+1, errMalformedValue, producer))
 		}
 		if err != nil {

@@ -36,6 +36,9 @@ in that file. The replay needs about the file's size free in $TMPDIR.`,
 		if *keyPath == "" || *genesisPath == "" {
 			return command.NewUsageError("--key-file and --genesis are required")
 		}
+		if err := restrictOutputFile(cmd.OutOrStdout()); err != nil {
+			return err
+		}
 		failureCount := 0
 		options := offline.Options{
 			OnShare: func(share control.Share) error {

@@ -202,11 +202,16 @@ func (f *approvalFlags) saveApproval(cmd *cobra.Command, path string, request *c
 	if f.outputPath != "" {
 		path, err = f.outputPath, fileio.CreateFile(f.outputPath, request.Encode(), 0o600)
 	} else {
-		// Another approver may have written the file while this one was reading it.
-		if current, err := readSignatureRequest(cmd, path); err != nil || request.AddApprovals(current) != nil {
-			return fmt.Errorf("%s has changed since it was shown; nothing was saved", path)
-		}
-		err = fileio.ReplaceFileWithAccessOf(path, path, request.Encode())
+		err = fileio.UpdateFile(cmd.Context(), path, client.MaxRequestFileSize, func(content []byte) ([]byte, error) {
+			current, err := client.ParseSignatureRequest(content) // Other approvers may have written it since the review.
+			if err == nil {
+				err = request.AddApprovals(current)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("the file has changed since it was shown; nothing was saved: %w", err)
+			}
+			return request.Encode(), nil
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

@@ -1,0 +1,14 @@
+package auditlog
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+func TestSequenceSurvivesADoublePrecisionParser(t *testing.T) {
+	encoded, err := json.Marshal(Event{Kind: KindReplacement, Sequence: 1<<62 + 1})
+	var fields map[string]any
+	if err != nil || json.Unmarshal(encoded, &fields) != nil || fields["sequence"] != "4611686018427387905" {
+		t.Errorf("the sequence is %#v, with error %v", fields["sequence"], err)
+	}
+}
