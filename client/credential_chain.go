@@ -383,10 +383,10 @@ func (c *Client) activateLink(
 	if err != nil {
 		return nil, err
 	}
-	if status.GetLinkSequence() > link.Sequence && !showsLink(status, &link) {
+	if status.GetLinkSequence() >= link.Sequence && !showsLink(status, &link) {
 		return nil, newSupersededLinkError(status)
 	}
-	if status.GetLinkSequence() < link.Sequence || !showsLink(status, &link) {
+	if status.GetLinkSequence() < link.Sequence {
 		return nil, cmp.Or(submitErr, newVerificationError(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
 	}

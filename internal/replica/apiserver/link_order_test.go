@@ -185,6 +185,18 @@ func TestPolicyChangeDoesNotUndoAReplacementThatAwaitedItsSignature(t *testing.T
 	}
 }
 
+func TestSecondOfTwoConcurrentPolicyChangesNamesTheFirst(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		first := s.prepareLink(t, "next", &twoApprovers)
+		_, err := s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(), derivePublicKey("spending"),
+			threeApprovers, observedSigner{ledgertest.GetRecoveryKey("alice"), func() { s.submitLink(first) }})
+		requireError(t, err, client.ErrConflict, "a later link has made")
+		s.requireActiveKey(t, "next")
+	})
+}
+
 func TestPolicyChangeOutranksTheLinksThatALastResortHasLost(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		s.selectVersionNow(protocol.Version7)
