@@ -57,7 +57,8 @@ Each file records one design decision: the problem, the options with their figur
 | [audit-log](audit-log.md) | Listing authorizations, and retries without a second record | |
 | [credential-chains](credential-chains.md) | Pins, and the recovery key | |
 | [approvals](approvals.md) | Approvers that holders count | |
-| [withheld-links](withheld-links.md) | Policy epochs, operators' attestations of a link, and its transfer to later operators | |
+| [withheld-links](withheld-links.md) | Policy epochs, operators' attestations of a link, and its transfer to later operators | [link-order](link-order.md) |
+| [link-order](link-order.md) | The order of two links whose signers did not know of each other | |
 | [events](events.md) | A tenant's verified stream of events | |
 | [external-keys](external-keys.md) | Commands for keys in an HSM, and wrapped key files | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |
@@ -69,6 +70,7 @@ Each file records one design decision: the problem, the options with their figur
 | [schnorr-signing-cost](schnorr-signing-cost.md) | Spare holders, and batches of partial signatures | |
 | [proxy](proxy.md) | The SDK as JSON on a Unix socket | |
 | [closing-vaults](closing-vaults.md) | Closing a vault | |
+| [delays-and-outages](delays-and-outages.md) | Delays count only the time in which an owner can object | |
 
 ## Referee and operators
 
@@ -76,13 +78,16 @@ Each file records one design decision: the problem, the options with their figur
 |---|---|---|
 | [state-machines](state-machines.md) | The referee's structure | |
 | [version-selection](version-selection.md) | Replicas that lack a selected version | [ledger-split](ledger-split.md), [upgrade-to-version-6](upgrade-to-version-6.md) |
-| [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | |
+| [upgrade-to-version-6](upgrade-to-version-6.md) | The upgrade to one running version | [protocol-version-7](protocol-version-7.md) |
+| [protocol-version-7](protocol-version-7.md) | Why version 7 exists, and the first upgrade of a witnessed ledger | |
 | [one-running-version](one-running-version.md) | Deleting the support for programs of earlier releases | |
 | [host-resources](host-resources.md) | Limits that follow the host | |
 | [witness-model](witness-model.md) | A model of the witness protocol | |
 | [witness-cost](witness-cost.md) | What witnessing costs in rate and latency | |
 | [witness-store](witness-store.md) | What an operator stores as a witness | |
 | [witness-writing](witness-writing.md) | Writing segments, and what waits for them | |
+| [witness-set-minimum](witness-set-minimum.md) | A minimum size for the witness set | |
+| [emptied-witness-stores](emptied-witness-stores.md) | What an empty, new or silent party confirms | |
 | [read-leases](read-leases.md) | Keeping lost machines from serving stale reads | |
 | [restore-from-witnesses](restore-from-witnesses.md) | Restoring the ledger from the witnesses | |
 | [repeated-segments](repeated-segments.md) | Segments that a compromised replica sends again | |
@@ -118,7 +123,8 @@ Each file records one design decision: the problem, the options with their figur
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | [witness-writing](witness-writing.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [recovery-branches](recovery-branches.md) | How a recovery names its branch | [recovery-records](recovery-records.md) |
 | [cursors](cursors.md) | Resuming a listing across a recovery | [recovery-records](recovery-records.md) |
-| [pending-shares](pending-shares.md) | Shares that exist before the client has the key | [witness-store](witness-store.md) |
+| [pending-shares](pending-shares.md) | Shares that exist before the client has the key | [witness-store](witness-store.md), [stored-shares](stored-shares.md) |
+| [stored-shares](stored-shares.md) | A key is acknowledged once its shares are stored | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [rollback-meaning](rollback-meaning.md) | Replayed requests, unconfirmed revocations and exit statuses after a restore | [witness-writing](witness-writing.md), [recovery-records](recovery-records.md) |
 | [restore-speed](restore-speed.md) | Which checks a restore repeats | |

@@ -1,5 +1,7 @@
 # Shares that exist before the client has the key
 
+> **Superseded in part** by [stored-shares](stored-shares.md): a create waits until 21 members have stored their shares.
+
 > **Superseded in part** by [witness-store](witness-store.md): members store no share before the outcome, because the key record is witnessed.
 
 ## Problem

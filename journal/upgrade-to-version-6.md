@@ -1,5 +1,7 @@
 # Upgrading to a release that runs one protocol version
 
+> **Superseded in part** by [protocol-version-7](protocol-version-7.md): the previous program receives every setting.
+
 ## The problem
 
 Releases up to c5569bf2 ran several protocol versions, so that nodes could restart one by one. That took 89 version branches and several flags hidden in nonces and message suffixes, and tests with two old builds. Version 6 runs alone. But 300 independent operators cannot all restart in one minute, and the administrators need a way back.

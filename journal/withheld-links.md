@@ -1,5 +1,7 @@
 # Withheld links
 
+> **Superseded in part** by [link-order](link-order.md): a policy epoch no longer outranks a later replacement.
+
 **Problem.** Clients and operators learn a tenant's links only from the replicas. Two expected-failure tests showed what
 three lying replicas gain from that.
 
