@@ -65,7 +65,8 @@ func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 
 // isShareStoreCurrent reports whether the share store reflects the referee's ledger.
 func (n *Node) isShareStoreCurrent() bool {
-	return n.stream.isCaughtUp && !n.shares.HasPendingShares() && n.checkBranch() == nil
+	return n.stream.isCaughtUp && !n.shares.HasPendingShares() && !n.shares.HasDetachedRecoveries() &&
+		n.checkBranch() == nil
 }
 
 // describeErasureDelay says what the erasure of the oldest secret waits for. It returns "" if that secret is current.

@@ -86,7 +86,7 @@ func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
 			reshare, self := f.cluster.NewReshare(current.session, current.record, 0), protocol.NewIndexRange(1)
 			reshare.Dealings[1] = reshare.CorruptShares(2, self, 1)
 			record, recoveryData := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
-			f.commitRecord(reshare, record, recoveryData)
+			lost := f.commitRecord(reshare, record, recoveryData)
 			p := f.startProcess(kvtest.NewMemory())
 			p.heldWork = new([]func())
 			f.loop.Advance(time.Second)
@@ -99,6 +99,47 @@ func TestDecryptionOfALostReshareYieldsNoRecordedShare(t *testing.T) {
 			(*p.heldWork)[0]()
 			f.loop.Advance(time.Second)
 			p.requireShares(current)
+			shares := p.listUnrecorded(record.PublicKey, false)
+			if !isRepeated && len(shares) != 1 {
+				t.Fatalf("the operator has %d unrecorded shares, expected the lost one", len(shares))
+			} else if !isRepeated {
+				f.requireValidShare(lost, shares[0])
+			}
+		})
+	}
+}
+
+func TestDecryptionOfALostKeySurvivesAResetAndARestart(t *testing.T) {
+	for name, isLost := range map[string]bool{"lost": true, "recorded": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			current := f.issueKeys(1)[0]
+			reshare, self := f.cluster.NewReshare(current.session, current.record, 0), protocol.NewIndexRange(1)
+			reshare.Dealings[1] = reshare.CorruptShares(2, self, 1)
+			record, recoveryData := reshare.IssueDisputed(reshare.GetAllIndices()&^self, self)
+			disputed := f.commitRecord(reshare, record, recoveryData)
+			p := f.startProcess(kvtest.NewMemory())
+			p.heldWork = new([]func())
+			f.loop.Advance(time.Second)
+			if isLost {
+				f.outcomes = f.outcomes[:1]
+			}
+			p.resetAfterFork()
+			f.loop.Advance(2 * lazySyncDelay)
+			if !p.stream.isCaughtUp || p.isShareStoreCurrent() {
+				t.Error("the replay is incomplete, or an erasure would not wait for the decryption")
+			}
+			p = f.startProcess(p.crashProcess(0))
+			f.loop.Advance(2 * lazySyncDelay)
+			shares := p.listUnrecorded(record.PublicKey, false)
+			switch {
+			case !p.isShareStoreCurrent() || (len(shares) == 1) != isLost:
+				t.Fatalf("the operator has %d unrecorded shares, or the decryption has not ended", len(shares))
+			case isLost:
+				f.requireValidShare(disputed, shares[0])
+			default:
+				p.requireShares(disputed)
+			}
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 // unless a decryption is running. The outcome stays in the store until the share replaces it, so
 // a restart repeats the work.
 func (n *Node) startRecovery() {
-	if n.isRecovering || n.countEntries().recovering == 0 {
+	if n.isRecovering || n.countEntries().recovering == 0 && !n.shares.HasDetachedRecoveries() {
 		return
 	}
 	outcome, err := n.shares.FindRecovery()
@@ -39,8 +39,30 @@ func (n *Node) startRecovery() {
 // storeRecovery stores the result of a recovery, unless another outcome has replaced its own meanwhile.
 func (n *Node) storeRecovery(transaction *sharestore.Transaction, d *derivation) error {
 	isAwaited, err := n.shares.HasRecovery(d.outcome)
-	if !isAwaited {
+	if err != nil {
+		return err
+	} else if isAwaited {
+		return n.storeDerivation(transaction, d)
+	}
+	return n.storeDetachedRecovery(transaction, d)
+}
+
+// storeDetachedRecovery stores an unrecorded share, if a reset has detached the outcome of d.
+func (n *Node) storeDetachedRecovery(transaction *sharestore.Transaction, d *derivation) error {
+	if isAwaited, err := transaction.TakeDetachedRecovery(d.entry, d.outcome); !isAwaited {
+		return err
+	} else if d.err != nil {
+		n.logger.Warn("cannot derive an unrecorded share", "public_key", fmt.Sprintf("%x", d.entry.PublicKey),
+			"generation", d.entry.Generation, "error", d.err)
+		return nil
+	}
+	if err := transaction.InheritPin(d.entry, d.outcome.Descriptor.VaultHash); err != nil {
 		return err
 	}
-	return n.storeDerivation(transaction, d)
+	if err := d.entry.SealShare(d.keyring, d.share, n.options.Random); err != nil {
+		return err
+	}
+	transaction.PutUnrecorded(d.entry)
+	n.erasure.sweptEpoch, n.erasure.hasReviewedReplay = 0, false // Both passes may have preceded this share.
+	return nil
 }

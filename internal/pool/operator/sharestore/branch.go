@@ -80,6 +80,11 @@ func (s *Store) detachPage(start []byte) (next []byte, err error) {
 			if err != nil {
 				return false, err
 			}
+			if entry.State == StateRecovering {
+				if err := t.detachRecovery(entry); err != nil {
+					return false, err
+				}
+			}
 			t.deleteEntry(entry)
 			if entry.State == StateStored {
 				t.PutUnrecorded(entry)

@@ -26,7 +26,7 @@ type Store struct {
 }
 
 // tableState caches which of the usually empty tables may have rows, so that other writes skip them.
-type tableState struct{ hasUnrecorded, hasPending bool }
+type tableState struct{ hasUnrecorded, hasDetachedRecoveries, hasPending bool }
 
 func hasRows(reader kv.Reader, prefix byte) (found bool, err error) {
 	err = reader.Scan([]byte{prefix}, []byte{prefix + 1}, func(_, _ []byte) (bool, error) {
@@ -48,6 +48,10 @@ func Open(database kv.Store, owner Owner) (*Store, error) {
 	}
 	if err == nil {
 		s.tables.hasUnrecorded, err = hasRows(database, prefixUnrecorded)
+	}
+	if err == nil {
+		s.tables.hasDetachedRecoveries, err = hasRows(database, prefixDetachedRecovery)
+		s.tables.hasUnrecorded = s.tables.hasUnrecorded || s.tables.hasDetachedRecoveries
 	}
 	if err == nil {
 		s.tables.hasPending, err = hasRows(database, prefixPending)
@@ -89,18 +93,27 @@ func (s *Store) ScanEntries(visit func(*Entry) error) error {
 	})
 }
 
-// FindRecovery returns the outcome of an entry in StateRecovering, or nil if there is none.
+// FindRecovery returns the outcome of an entry in StateRecovering, or else a detached recovery, or else nil.
 func (s *Store) FindRecovery() (outcome *protocol.Outcome, err error) {
-	err = s.database.Scan([]byte{prefixRecovery}, []byte{prefixRecovery + 1}, func(_, value []byte) (bool, error) {
-		outcome = new(protocol.Outcome)
-		return false, wire.Decode(bytes.Clone(value), outcome)
-	})
+	for _, prefix := range []byte{prefixRecovery, prefixDetachedRecovery} {
+		err = s.database.Scan([]byte{prefix}, []byte{prefix + 1}, func(_, value []byte) (bool, error) {
+			outcome = new(protocol.Outcome)
+			return false, wire.Decode(bytes.Clone(value), outcome)
+		})
+		if outcome != nil || err != nil {
+			break
+		}
+	}
 	return outcome, err
 }
 
 // HasRecovery reports whether outcome is that of an entry in StateRecovering.
 func (s *Store) HasRecovery(outcome *protocol.Outcome) (bool, error) {
-	encoded, err := s.database.Get(buildKey(prefixRecovery, outcome.Record.PublicKey))
+	return hasOutcome(s.database, buildKey(prefixRecovery, outcome.Record.PublicKey), outcome)
+}
+
+func hasOutcome(reader kv.Reader, key []byte, outcome *protocol.Outcome) (bool, error) {
+	encoded, err := reader.Get(key)
 	if errors.Is(err, kv.ErrNotFound) {
 		return false, nil
 	}
@@ -175,7 +188,7 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 		}
 	}
 	if t.tables.hasUnrecorded && entry.State == StateStored {
-		t.batch.Delete(buildUnrecordedKey(entry))
+		t.deleteUnrecordedCopy(entry)
 	}
 	t.GetEpochUsage(entry.Epoch).EntryCounts[entry.State]++
 	t.batch.Set(buildKey(prefixEntry, entry.PublicKey), wire.Encode(entry))
@@ -200,7 +213,7 @@ func (t *Transaction) supersedeEntry(entry *Entry) error {
 	if !t.tables.hasUnrecorded {
 		return nil
 	}
-	t.batch.Delete(buildUnrecordedKey(entry)) // The replay may not have derived a share that SwitchBranch has moved.
+	t.deleteUnrecordedCopy(entry) // The replay may not have derived a share that SwitchBranch has moved.
 	if isReplaying, err := t.isReplaying(); isReplaying || err != nil {
 		return err
 	}

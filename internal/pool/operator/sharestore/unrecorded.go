@@ -58,15 +58,19 @@ func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
 		return nil
 	}
 	var keys [][]byte
-	prefix := buildCopyPrefix(prefixUnrecorded, publicKey)
-	err := t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
-		keys = append(keys, bytes.Clone(key))
-		return true, nil
-	})
+	for _, table := range []byte{prefixUnrecorded, prefixDetachedRecovery} {
+		prefix := buildCopyPrefix(table, publicKey)
+		if err := t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+			keys = append(keys, bytes.Clone(key))
+			return true, nil
+		}); err != nil {
+			return err
+		}
+	}
 	for _, key := range keys {
 		t.batch.Delete(key)
 	}
-	return err
+	return nil
 }
 
 // ResealUnrecorded replaces each unrecorded share for which reseal reports a change. It does not sync.
@@ -89,7 +93,7 @@ func (s *Store) HasUnrecordedShares() bool {
 		return false
 	}
 	found, err := hasRows(s.database, prefixUnrecorded) // The cached flag stays set after the last row is deleted.
-	return found || err != nil
+	return found || err != nil || s.HasDetachedRecoveries()
 }
 
 // SetRecordedIndex notes a lower bound of the ledger index of the current generation of a key that also has unrecorded
