@@ -43,6 +43,9 @@ type bulkRequest struct {
 }
 
 func readVaultFile(flags *bulkFlags, defaults keyTypeFlags) ([]vaultfile.Vault, error) {
+	if flags.concurrency < 1 || flags.concurrency > maxBulkConcurrency {
+		return nil, command.NewUsageError("--concurrency is %d, expected 1 to %d", flags.concurrency, maxBulkConcurrency)
+	}
 	path := flags.file
 	var content []byte
 	var err error
@@ -66,9 +69,6 @@ func readVaultFile(flags *bulkFlags, defaults keyTypeFlags) ([]vaultfile.Vault, 
 // createKeysFromFile prints the key of every vault, in the order of the file. It keeps no local state:
 // creation is idempotent, so a second run reads the keys that exist and creates the rest.
 func createKeysFromFile(ctx context.Context, call *clientInvocation, flags *bulkFlags, defaults keyTypeFlags) error {
-	if flags.concurrency < 1 || flags.concurrency > maxBulkConcurrency {
-		return command.NewUsageError("--concurrency is %d, expected 1 to %d", flags.concurrency, maxBulkConcurrency)
-	}
 	vaults, err := readVaultFile(flags, defaults)
 	if err != nil {
 		return err

@@ -42,3 +42,12 @@ func TestClientCommandRefusesUnknownVariable(t *testing.T) {
 		t.Errorf("status %d, output %q; expected a usage error that names the variable", status, &output)
 	}
 }
+
+func TestDryRunRefusesTheConcurrencyThatARealRunRefuses(t *testing.T) {
+	var output strings.Builder
+	arguments := []string{"key", "create", "--file", os.DevNull, "--dry-run", "--concurrency", "0"}
+	if status := Run(t.Context(), arguments, &output, &output); status != 2 ||
+		!strings.Contains(output.String(), "--concurrency is 0") {
+		t.Errorf("status %d, output %q; expected a usage error", status, &output)
+	}
+}

@@ -64,7 +64,6 @@ func TestFilesThatMayNameAnotherVaultOrCurveAreRefusedWithTheLine(t *testing.T) 
 	}
 }
 
-// With --ignore-columns, the same bytes are a valid file of the vaults John and Jane.
 func TestRowsThatAreAllShiftedAlikeAreRefusedByDefault(t *testing.T) {
 	_, err := Parse([]byte("client,vault_id,notes\nDoe,John,v-1\nRoe,Jane,v-2\n"), Options{DefaultCurve: "ed25519"})
 	if err == nil || !strings.Contains(err.Error(), `unknown columns ["client" "notes"]`) {
@@ -72,11 +71,16 @@ func TestRowsThatAreAllShiftedAlikeAreRefusedByDefault(t *testing.T) {
 	}
 }
 
-// Only the header tells a title from a vault ID of the same shape.
-func TestTitleThatIsShapedLikeTheVaultIDsIsRefusedAboveAHeader(t *testing.T) {
+func TestShiftedRowsAreRefusedWithIgnoredColumns(t *testing.T) {
+	requireRefusedLine(t, "client,vault_id,notes\nDoe,John,v-1\nRoe,Jane,v-2\n", 2)
+	requireRefusedLine(t, "client;vault_id;notes\nAcme;v-1;new\nRoe;Jane;6f1c9a00-0000-4000\n", 3)
+}
+
+func TestTitleThatIsShapedLikeTheVaultIDsIsRefused(t *testing.T) {
 	requireRefusedLine(t, "onboarding\nvault_id\nalpha\nbeta\n", 1)
-	if vaults, err := Parse([]byte("onboarding\nalpha\nbeta\n"), testOptions); err != nil || len(vaults) != 3 {
-		t.Errorf("a list without a header has %d vaults and error %v, expected 3 as docs/cli.md says", len(vaults), err)
+	for _, content := range []string{"onboarding\nalpha\nbeta\n", "Neue Kunden\nAcme Corp\nDoe Trust\n", "Tresore\nv-1\n",
+		"Q3\nacme-1\nbeta-2\n", "vaults.csv\n"} {
+		requireRefusedLine(t, content, 1)
 	}
 }
 
@@ -90,20 +94,24 @@ func requireRefusedLine(t *testing.T, content string, expectedLine int) {
 
 func TestSimilarUnambiguousFilesAreAccepted(t *testing.T) {
 	for content, expectedCount := range map[string]int{
-		"client,vault_id,notes,,\n\"Acme, Inc.\",v-1,,,\n":            1,
-		"client,vault_id,notes\nBase,v-1\nDash,v-2\n":                 2,
-		"client, vault_id, notes\nDoe, v-1, new\nRoe,v-2,new\n":       2,
-		"client,vault_id,notes\nDoe, v-1, new\nRoe, v-2,\n":           2,
-		"client,vault_id,notes\n\"Doe\", v-1,new\nRoe, \"v-2\",new\n": 2,
-		"vault_id,curve,notes\nv-1, ed25519,new\nv-2,ed25519, new\n":  2,
-		"vault_id,curve\n\"a;b\"\nc;d,ed25519\n":                      2,
-		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                 3,
-		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":           3,
-		"Acme Corp\nDoe Trust\nsmith\n":                               3,
-		"vault-1\n\nvault-2\nvault-3\n":                               3,
-		"vault_id,curve,public_key\n'007,ed25519,\n007,,\n":           1,
-		"a\n" + strings.Repeat("\n", 200_000) + "b\n":                 2,
-		"vault_id,note\na," + strings.Repeat("x", 65_000) + "\nb,c\n": 2,
+		"client,vault_id,notes,,\n\"Acme, Inc.\",v-1,,,\n":                             1,
+		"client,vault_id,notes\nBase,v-1\nDash,v-2\n":                                  2,
+		"client, vault_id, notes\nDoe, v-1, new\nRoe,v-2,new\n":                        2,
+		"client,vault_id,notes\nDoe, v-1, new\nRoe, v-2,\n":                            2,
+		"client,vault_id,notes\n\"Doe\", v-1,new\nRoe, \"v-2\",new\n":                  2,
+		"vault_id,curve,notes\nv-1, ed25519,new\nv-2,ed25519, new\n":                   2,
+		"vault_id,curve\n\"a;b\"\nc;d,ed25519\n":                                       2,
+		"vault_id\ntotal-1\nTotal Energies\nsummit\n":                                  3,
+		"vault_id\nVaults for May 2026\nvault-1\nvault-2\n":                            3,
+		"vault_id\nAcme Corp\nDoe Trust\nsmith\n":                                      3,
+		"alpha,ed25519\nbeta\n":                                                        2,
+		"6f1c9a00-0000-4000-8000-00000000000a\nb7e2d1c4-1111-4000-9000-0000000000ff\n": 2,
+		"client,vault_id,notes\nAcme,treasury,2026-05-01\nDoe,\"cold\",v-1\n":          2,
+		"vault-1\nalpha\nvault-2\n":                                                    3,
+		"vault-1\n\nvault-2\nvault-3\n":                                                3,
+		"vault_id,curve,public_key\n'007,ed25519,\n007,,\n":                            1,
+		"a1\n" + strings.Repeat("\n", 200_000) + "a2\n":                                2,
+		"vault_id,note\na," + strings.Repeat("x", 65_000) + "\nb,c\n":                  2,
 	} {
 		if vaults, err := Parse([]byte(content), testOptions); err != nil || len(vaults) != expectedCount {
 			t.Errorf("%.80q: received %d vaults and error %v, expected %d", content, len(vaults), err, expectedCount)
@@ -145,7 +153,7 @@ func TestQuotedDelimitersAreAccepted(t *testing.T) {
 	for content, expected := range map[string]string{
 		"vault_id,curve\n\"v-2;a\",\n":                      "v-2;a/ed25519",
 		"note,vault_id\n\"line 1\nline 2\",\"auth0|123\"\n": "auth0|123/ed25519",
-		"vault_id,public_key\nv-2;a,ab\n":                   "v-2;a/ed25519",
+		"vault_id,public_key\nv-2;a," + testKey:             "v-2;a/ed25519",
 		"client\tvault_id\tnotes\nDoe, John\tv-1\tnew\n":    "v-1/ed25519",
 	} {
 		vaults, err := Parse([]byte(content), testOptions)

@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/address"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -99,7 +100,7 @@ func (l *layout) checkUnnamedColumns(current row) error {
 
 // parsePublicKey returns nil for a row that requests a new key. It refuses a state or an address that does not belong
 // to the result. No error quotes the key's cell, which may hold a private key.
-func (l *layout) parsePublicKey(current row, scheme protocol.Scheme) ([]byte, error) {
+func (l *layout) parsePublicKey(current row, keyType protocol.KeyType) ([]byte, error) {
 	publicKey, err := hex.DecodeString(strings.TrimPrefix(current.getCell(l.publicKeyColumn), "0x"))
 	if err != nil {
 		return nil, errors.New("public_key is not hexadecimal; expected the key that `key list` prints for the vault, " +
@@ -110,12 +111,19 @@ func (l *layout) parsePublicKey(current row, scheme protocol.Scheme) ([]byte, er
 		return nil, fmt.Errorf("state is %.64q, expected open, closing or closed beside the vault's public_key; if the "+
 			"column means something else, name it in --ignore-columns", state)
 	}
-	if addressText != "" && !isAddressOfKey(addressText, scheme, publicKey) {
+	if addressText != "" && !isAddressOfKey(addressText, keyType.Scheme, publicKey) {
 		return nil, fmt.Errorf("address %.64q is not that of the row's public_key and scheme, and a new key gets a new "+
 			"address; if the column means something else, name it in --ignore-columns", addressText)
 	}
 	if len(publicKey) == 0 {
 		return nil, nil
+	}
+	curve, err := group.Get(keyType.Curve)
+	if err != nil {
+		return nil, err
+	} else if len(publicKey) != curve.GetPointSize() {
+		return nil, fmt.Errorf("public_key has %d hexadecimal digits, expected %d for curve %s; delete the line if it is "+
+			"a total, or correct the key or the curve", 2*len(publicKey), 2*curve.GetPointSize(), keyType.Curve)
 	}
 	return publicKey, nil
 }

@@ -41,10 +41,12 @@ func TestKeyColumnsMustDescribeOneExistingKey(t *testing.T) {
 		"v,,," + taproot:         "line 2: address",
 		"v,02ab,open," + taproot: "line 2: address",
 		"v," + generatorKey + ",,0x7E5F4552091A69125d5DfCb7b8C2659029395Bdf": "line 2: address",
-		"v,,closed,":       "line 2: state",
-		"v,ab,Texas,":      "line 2: state",
-		"v,xpub661MyMw,,":  "line 2: public_key is not hexadecimal",
-		"v,ab,,\nv,cd,,\n": `line 3: vault "v" has another public_key on line 2`,
+		"v,,closed,":          "line 2: state",
+		"v,ab,Texas,":         "line 2: state",
+		"v,xpub661MyMw,,":     "line 2: public_key is not hexadecimal",
+		"Total,12,,":          "line 2: public_key has 2 hexadecimal digits, expected 66",
+		"v," + testKey + ",,": "line 2: public_key has 64 hexadecimal digits, expected 66",
+		"v,02" + testKey + ",,\nv,03" + testKey + ",,\n": `line 3: vault "v" has another public_key on line 2`,
 	} {
 		vaults, err := Parse([]byte(header+rows), Options{DefaultCurve: "secp256k1"})
 		hasKey := len(vaults) == 1 && hex.EncodeToString(vaults[0].PublicKey) == generatorKey

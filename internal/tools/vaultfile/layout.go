@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -59,7 +60,23 @@ func (l *layout) checkWidth(current row) error {
 		return fmt.Errorf("%d columns, but line %d has %d; %s", current.fieldCount, l.firstRow.line,
 			l.firstRow.fieldCount, hint)
 	}
-	return l.checkSpacing(current)
+	return cmp.Or(l.checkSpacing(current), l.checkShiftedVaultID(current))
+}
+
+// checkShiftedVaultID refuses a row such as `Doe,John,v-1`, whose vault ID has no digit and precedes an ignored cell
+// that is shaped like one. A delimiter in an earlier value has that effect in a row that omits its last cell.
+func (l *layout) checkShiftedVaultID(current row) error {
+	column := l.vaultColumn
+	vaultID, next := current.getCell(column), current.getCell(column+1)
+	if column < 1 || current.isQuoted(column) || current.isQuoted(column-1) ||
+		strings.ContainsFunc(vaultID, unicode.IsDigit) || !identifierPattern().MatchString(next) ||
+		slices.ContainsFunc([]int{l.curveColumn, l.schemeColumn, l.publicKeyColumn}, func(defined int) bool {
+			return defined > column && current.getCell(defined) != "" || defined == column-1
+		}) {
+		return nil
+	}
+	return fmt.Errorf("the vault ID may be %.64q instead of %.64q, if an earlier value contains a delimiter; quote that "+
+		"value or the vault ID, or make vault_id the first column", next, vaultID)
 }
 
 // checkSpacing refuses a row such as `Doe, John,v-1`, in which a space follows only some delimiters, if one of those
@@ -108,7 +125,7 @@ func (l *layout) parseRow(current row, options *Options) (vault Vault, err error
 	} else if err != nil {
 		return vault, err
 	}
-	if vault.PublicKey, err = l.parsePublicKey(current, vault.Scheme); err != nil {
+	if vault.PublicKey, err = l.parsePublicKey(current, vault.KeyType); err != nil {
 		return vault, err
 	}
 	if vault.PublicKey == nil { // Otherwise the vault must exist, so no artifact gets a key.

@@ -34,6 +34,8 @@ var (
 	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file, or a line of text output.
 	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ]` + keyTypeNames + `($|[,;| ])`)
 	curveColumnPattern = compileLazily(`(?i)^(curve|` + keyTypeNames + `)$`)
+	// identifierPattern matches a word with a letter and a digit.
+	identifierPattern = compileLazily(`^[\pL\d_-]*(\pL[_-]*\d|\d[_-]*\pL)[\pL\d_-]*$`)
 	// convertiblePattern matches what a spreadsheet may read as a formula, number, date or Boolean.
 	convertiblePattern = compileLazily(
 		`(?i)^(\PL|(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/. ]*\d)`)

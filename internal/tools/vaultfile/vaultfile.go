@@ -60,7 +60,7 @@ func Parse(content []byte, options Options) ([]Vault, error) {
 		return nil, err
 	case len(p.vaults) == 0:
 		return nil, errors.New("no vaults: expected one vault ID per line, or CSV with a vault_id column")
-	case p.columns.header == nil && startsWithTitle(p.vaults):
+	case p.mayHaveTitle && mayStartWithTitle(p.vaults):
 		return nil, newTitleError(p.vaults[0].Line, p.vaults[0].ID)
 	}
 	return p.vaults, nil
@@ -90,6 +90,8 @@ type parser struct {
 	columns   *layout
 	vaults    []Vault
 	indexByID map[string]int
+	// mayHaveTitle is set if the first row is no header, and names no curve.
+	mayHaveTitle bool
 }
 
 func (p *parser) addRow(current row) (err error) {
@@ -102,7 +104,7 @@ func (p *parser) addRow(current row) (err error) {
 	case p.columns == nil && columnNamePattern().MatchString(normalizeColumnName(current.cells[0])):
 		return newTitleError(current.line, current.cells[0])
 	case p.columns == nil:
-		p.columns = newListLayout()
+		p.columns, p.mayHaveTitle = newListLayout(), len(current.cells) == 1
 	case isHeader && p.columns.header == nil:
 		return fmt.Errorf("line %d: %q precedes the header on line %d; "+
 			"delete it if it is a title, or move it below the header", p.vaults[0].Line, p.vaults[0].ID, current.line)

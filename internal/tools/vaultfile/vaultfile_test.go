@@ -18,6 +18,9 @@ import (
 var testOptions = Options{DefaultCurve: "ed25519",
 	IgnoredColumns: []string{"balance", "client", "note", "notes", "owner"}}
 
+// testKey has the length of an Ed25519 key.
+var testKey = strings.Repeat("ab", 32)
+
 func formatVaults(vaults []Vault) string {
 	var parts []string
 	for _, vault := range vaults {
@@ -27,30 +30,31 @@ func formatVaults(vaults []Vault) string {
 }
 
 func TestParseAcceptsSavedForms(t *testing.T) {
-	const list, table = "007/ed25519 café/ed25519", "007/ed25519 café/secp256k1"
+	const list, table = "007/ed25519 8/ed25519 café/ed25519", "007/ed25519 café/secp256k1"
 	utf16, err := unicode.UTF16(unicode.LittleEndian,
 		unicode.UseBOM).NewEncoder().String("vault_id\tcurve\r\n007\t\r\ncafé\tsecp256k1\r\n")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]struct{ content, expected string }{
-		"list":                     {"007\ncafé\n", list},
-		"no final newline":         {"007\ncafé", list},
-		"BOM and CRLF":             {"\ufeff007\r\ncafé\r\n", list},
-		"CR":                       {"007\rcafé\r", list},
-		"blank rows and padding":   {"\n  007 \n \t \n,\ncafé\u00a0\n\n", list},
-		"duplicates":               {"007\ncafé\n007\n", list},
-		"one-column header":        {"Vault ID\n007\ncafé\n", list},
+		"list":                     {"007\n8\ncafé\n", list},
+		"no final newline":         {"007\n8\ncafé", list},
+		"BOM and CRLF":             {"\ufeff007\r\n8\r\ncafé\r\n", list},
+		"CR":                       {"007\r8\rcafé\r", list},
+		"blank rows and padding":   {"\n  007 \n \t \n,\n8\ncafé\u00a0\n\n", list},
+		"duplicates":               {"007\n8\ncafé\n007\n", list},
+		"one-column header":        {"Vault ID\n007\n8\ncafé\n", list},
 		"CSV":                      {"vault_id,curve\n007,ed25519\ncafé,secp256k1\n", table},
-		"no header":                {"007\ncafé,secp256k1\n", table},
+		"no header":                {"007,ed25519\ncafé,secp256k1\n", table},
 		"semicolons":               {"vault_id;curve\n007;\n;\ncafé;SECP256K1;\n", table},
 		"delimiter line":           {"sep=;\nvault_id;curve\n007;\ncafé;secp256k1\n", table},
 		"quoted":                   {"\"vault_id\", \"curve\"\n\"007\", \"\"\n\"café\", \"secp256k1\"\n", table},
 		"reordered, extra columns": {"Curve;Owner;vault-id\n;Doe, J.;007\nsecp256k1;;café\n", table},
 		"concatenated":             {"vault_id,curve\n007\n\ufeffvault_id,curve\ncafé,secp256k1\n", table},
 		"UTF-16":                   {utf16, table},
-		"own output":               {"vault_id,curve,public_key\n'007,ed25519,ab\ncafé,secp256k1,cd\n", table},
-		"quoted delimiter":         {"\"a,b\"\n", "a,b/ed25519"},
+		"own output": {
+			"vault_id,curve,public_key\n'007,ed25519," + testKey + "\ncafé,secp256k1,02" + testKey, table},
+		"quoted delimiter": {"\"a,b\"\n", "a,b/ed25519"},
 	} {
 		vaults, err := Parse([]byte(test.content), testOptions)
 		if actual := formatVaults(vaults); err != nil || actual != test.expected {
@@ -114,7 +118,7 @@ func TestMarkAsText(t *testing.T) {
 
 func TestWrittenVaultIDThatEqualsAColumnNameReadsBack(t *testing.T) {
 	for _, vaultID := range []string{"vault id", "vault_id", "Vault-IDs", "_vault_id"} {
-		for _, publicKey := range []string{"ab", ""} { // A dry run writes no key.
+		for _, publicKey := range []string{testKey, ""} { // A dry run writes no key.
 			content := "vault_id,curve,public_key\n" + MarkAsText(vaultID) + ",ed25519," + publicKey + "\n"
 			if vaults, err := Parse([]byte(content+content), testOptions); err != nil || len(vaults) != 1 ||
 				vaults[0].ID != vaultID {
@@ -132,7 +136,7 @@ func TestWrittenCSVRoundTrips(t *testing.T) {
 		expected := rapid.SliceOfNDistinct(vaultIDs, 1, 20, rapid.ID).Draw(t, "vaultIDs")
 		rows := [][]string{{"vault_id", "curve", "public_key"}}
 		for _, vaultID := range expected {
-			rows = append(rows, []string{MarkAsText(vaultID), "ed25519", "ab"})
+			rows = append(rows, []string{MarkAsText(vaultID), "ed25519", testKey})
 		}
 		var content bytes.Buffer
 		if err := csv.NewWriter(&content).WriteAll(rows); err != nil {
