@@ -224,12 +224,17 @@ func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 	inOneHour := uint64(time.Now().Add(time.Hour).UnixMilli())
 	closing := new(closingStatement)
 	closing.IsReopening = true
+	distantClosing, distantExpiry := new(closingStatement), uint64(time.Now().Add(2*time.Hour).UnixMilli())
+	distantClosing.Expiry = record.Timestamp(distantExpiry)
 	for expectedText, s := range map[string]statement{
 		"expected at most":   &linkStatement{Link: protocol.ChainLink{Sequence: math.MaxUint64}},
 		"distrust the host":  &linkStatement{Link: protocol.ChainLink{Sequence: inOneHour}},
 		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
 		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
-		"reopens a vault":    closing,
+		"expected within 1h": distantClosing,
+		"the request expires": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeExport,
+			Expiry: distantExpiry}},
+		"reopens a vault": closing,
 		"no later policy epoch": &linkStatement{Link: protocol.ChainLink{Sequence: 1, SpendingKey: []byte{1},
 			Policy: new(protocol.ApprovalPolicy)}},
 		"it encodes a time": &linkStatement{Link: protocol.ChainLink{

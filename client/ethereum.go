@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"fmt"
@@ -22,7 +23,8 @@ type EthereumAccount struct {
 }
 
 // OpenEthereumAccount verifies the vault's key, and returns its account at path, or its own if path is empty.
-// spendingKey authorizes each signature.
+// spendingKey authorizes each signature. The account has a deposit address, so this fails unless the vault is open and
+// CheckSpendable succeeds. SignDigest also signs for a closing vault.
 func (c *Client) OpenEthereumAccount(
 	ctx context.Context, vaultID, path string, spendingKey crypto.Signer,
 ) (*EthereumAccount, error) {
@@ -40,6 +42,9 @@ func (c *Client) OpenEthereumAccount(
 	}
 	parent, err := c.ExtendKey(ctx, key)
 	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(key.checkOpen(), c.CheckSpendable(ctx)); err != nil {
 		return nil, err
 	}
 	child, err := parent.deriveChild(parsed)

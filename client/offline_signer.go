@@ -167,7 +167,27 @@ func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
 			return nil, newArgumentError(err)
 		}
 	}
+	if err := checkStatementExpiry(request.statement); err != nil {
+		return nil, newArgumentError(err)
+	}
 	return request, nil
+}
+
+// checkStatementExpiry keeps a compromised host from obtaining an export or a closing that it can use much later.
+func checkStatementExpiry(s statement) error {
+	var expiry record.Timestamp
+	switch s := s.(type) {
+	case *exportStatement:
+		expiry = record.Timestamp(s.Expiry)
+	case *closingStatement:
+		expiry = s.Expiry
+	}
+	if now := time.Now(); expiry > record.NewTimestamp(now.Add(protocol.MaxExportLifetime)) {
+		return fmt.Errorf("the request expires at %s, expected within %v; set this machine's clock if it is not %s now, "+
+			"and otherwise distrust the host that sent the request", expiry, protocol.MaxExportLifetime,
+			now.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // String says what a signature of the request allows. Read it first: the machine that sent it may be compromised.

@@ -80,6 +80,10 @@ func TestClientCommands(t *testing.T) {
 	requireNoError(t, err)
 	checker, err := verify.NewChecker(genesis)
 	requireNoError(t, err)
+	line := run(0, "", "evidence", "export", fmt.Sprint(verdict.LedgerIndex), "--json")
+	if _, err := checker.VerifyEvidence(strings.NewReader(line)); err != nil || strings.Count(line, "\n") != 1 {
+		t.Errorf("the evidence with --json has %d lines and the error %v, expected 1 line", strings.Count(line, "\n"), err)
+	}
 	_, err = checker.VerifyEvidence(strings.NewReader(run(0, "", "evidence", "export", fmt.Sprint(verdict.LedgerIndex))))
 	requireNoError(t, err)
 	_, err = checker.VerifyKey(strings.NewReader(run(0, "", "key", "export", "007")))

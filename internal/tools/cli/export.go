@@ -35,9 +35,6 @@ func newKeyExportCommand() *cobra.Command {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
 		file, err := call.client.ExportKeyWithProgress(ctx, call.arguments[0], progressWriter{io.Discard, progress})
-		if err == nil && call.json {
-			return printJSONLine(call.stdout, json.RawMessage(file))
-		}
 		return call.printFileResult(file, err)
 	})
 }
@@ -70,9 +67,11 @@ func newLedgerCommand() *cobra.Command {
 	return newCommandGroup("ledger", "Export the ledger", export)
 }
 
-// printFileResult prints content, or returns err.
+// printFileResult prints content, which is JSON, or returns err.
 func (c *clientInvocation) printFileResult(content []byte, err error) error {
-	if err == nil {
+	if err == nil && c.json {
+		return printJSONLine(c.stdout, json.RawMessage(content))
+	} else if err == nil {
 		_, err = c.stdout.Write(content)
 	}
 	return err
