@@ -30,7 +30,8 @@ func mayStartWithTitle(vaults []Vault) bool {
 		return titlePattern().MatchString(first)
 	}
 	stem := removeDigits(first)
-	isGenerated := len(first) >= minGeneratedIDLength && !strings.Contains(first, " ") && !titlePattern().MatchString(first)
+	isGenerated := len(first) >= minGeneratedIDLength && !strings.Contains(first, " ") &&
+		!titlePattern().MatchString(first)
 	return stem == first || !slices.ContainsFunc(others, func(other Vault) bool {
 		return removeDigits(other.ID) == stem || isGenerated && len(other.ID) == len(first)
 	})
