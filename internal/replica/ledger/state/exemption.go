@@ -90,6 +90,17 @@ func (h *exemptionHistory) findCoveredMembers(
 	return members
 }
 
+// findExemptGeneration returns the generation that an exemption names by issueIndex, or nil if it is listed for
+// pruning. It reads the listing last, because the row can be pruned between the two reads.
+func (v *View) findExemptGeneration(issueIndex uint64) (*ClosedSession, error) {
+	closed := new(ClosedSession)
+	readErr := v.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), closed)
+	if isListed, err := v.IsListed(issueIndex); isListed || err != nil {
+		return nil, err
+	}
+	return closed, readErr
+}
+
 // ExtendsCoverage reports whether e, which must be valid, covers a member that the ledger's exemptions do not.
 func (v *View) ExtendsCoverage(e *record.ExemptBranchKeys) (bool, error) {
 	history, err := v.loadExemptionHistory(StatusEjected)
@@ -97,9 +108,11 @@ func (v *View) ExtendsCoverage(e *record.ExemptBranchKeys) (bool, error) {
 		return false, err
 	}
 	for _, issueIndex := range e.IssueIndices {
-		var closed ClosedSession
-		if err := v.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
+		closed, err := v.findExemptGeneration(issueIndex)
+		if err != nil {
 			return false, err
+		} else if closed == nil {
+			continue
 		}
 		covered := history.findCoveredMembers(closed.Members, history.signedSizes[issueIndex])
 		if history.findCoveredMembers(closed.Members, e.Size)&^covered != 0 {
@@ -120,11 +133,11 @@ func checkExemptionCoverage(view *View, e *record.ExemptBranchKeys) error {
 		return err
 	}
 	for _, issueIndex := range e.IssueIndices {
-		var closed ClosedSession
-		if err := view.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
+		closed, err := view.findExemptGeneration(issueIndex)
+		if err != nil {
 			return err
 		}
-		if closed.IsCurrent() && history.findCoveredMembers(closed.Members, e.Size) == 0 {
+		if closed != nil && closed.IsCurrent() && history.findCoveredMembers(closed.Members, e.Size) == 0 {
 			return newRejection(ErrInvalid, "no holder of the key at ledger index %d was retiring when the exemption was "+
 				"proposed; run `keyforge admin retire` first, and then `keyforge admin exempt-keys` again", issueIndex)
 		}

@@ -95,14 +95,11 @@ func (v *View) LoadExemptKeys() (map[uint64]ExemptKey, error) {
 		if issueIndex >= v.Size { // The registry may lack its members.
 			break
 		}
-		if isListed, err := v.IsListed(issueIndex); err != nil {
+		closed, err := v.findExemptGeneration(issueIndex)
+		if err != nil {
 			return nil, err
-		} else if isListed {
+		} else if closed == nil {
 			continue
-		}
-		var closed ClosedSession
-		if err := v.Rows.ReadRow(table.ClosedSessions.NewIndexKey(issueIndex), &closed); err != nil {
-			return nil, err
 		}
 		if members := v.Registry.FindRetiringMembers(closed.Members); closed.IsCurrent() && members != 0 {
 			keys[issueIndex] = ExemptKey{closed.Members, members}
