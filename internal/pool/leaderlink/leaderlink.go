@@ -26,8 +26,8 @@ type Options struct {
 	Authority *protocol.AuthorityTracker
 	// MeasureLoad, if set, returns the CPU utilization as cpuload.Meter does.
 	MeasureLoad func() int
-	// GetCheckedIndex, if set, supplies message.Heartbeat.CheckedIndex.
-	GetCheckedIndex func() uint64
+	// GetCheckedIndex, if set, supplies CheckedIndex and LossTerm of message.Heartbeat.
+	GetCheckedIndex func() (index, lossTerm uint64)
 	// WallClock, if set, supplies the response to the leader's message.ClockSample.
 	WallClock func() time.Time
 	// OnLeader, if set, is called when the leader or its term changes, and when the leader reconnects.
@@ -174,7 +174,7 @@ func (l *Link) buildHeartbeat(announcementTime uint64) *message.Heartbeat {
 	heartbeat := l.heartbeat
 	heartbeat.AnnouncementTime = announcementTime
 	if l.options.GetCheckedIndex != nil {
-		heartbeat.CheckedIndex = l.options.GetCheckedIndex()
+		heartbeat.CheckedIndex, heartbeat.LossTerm = l.options.GetCheckedIndex()
 	}
 	return &heartbeat
 }

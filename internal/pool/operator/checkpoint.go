@@ -136,6 +136,6 @@ func (n *Node) verifyOutcomeResponse(response *message.CertifiedOutcomeResponse)
 }
 
 // getCheckedIndex stays below each unsettled late header, because the ledger refuses one of a listed generation.
-func (n *Node) getCheckedIndex() uint64 {
-	return n.member.FindSettledIndex(n.stream.audit.auditedIndex)
+func (n *Node) getCheckedIndex() (index, lossTerm uint64) {
+	return n.member.FindSettledIndex(n.stream.audit.auditedIndex), n.retention.restartTerm
 }

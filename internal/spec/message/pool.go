@@ -101,6 +101,8 @@ type Heartbeat struct {
 	AnnouncementTime uint64
 	// CheckedIndex is a ledger index up to which an operator has checked its outcomes for offenses, or 0.
 	CheckedIndex uint64
+	// LossTerm is the restart term of the last resort in the ledger to which CheckedIndex refers, or 0.
+	LossTerm uint64
 }
 
 // Transcode implements wire.Value.
@@ -109,6 +111,7 @@ func (m *Heartbeat) Transcode(c *wire.Codec) {
 	m.Registration.Transcode(c)
 	wire.Uint(c, &m.AnnouncementTime)
 	wire.Uint(c, &m.CheckedIndex)
+	wire.Uint(c, &m.LossTerm)
 }
 
 // CoordinatorNoticeInterval is the time between two CoordinatorNotice messages.

@@ -30,7 +30,6 @@ const (
 type Ledger interface {
 	GetLatestLoss() state.Recovery
 	GetRegistry() *state.Registry
-	GetSize() uint64
 	PlanPrune() (*record.Prune, error)
 	PlanPruneLists(request query.ListRequest) (query.ListPlan, error)
 }
@@ -69,7 +68,7 @@ func Start(scope *machine.Scope) {
 
 // recordCheck ignores an index of the lost ledger, which an operator reports until it has the record of a last resort.
 func (p *proposer) recordCheck(from machine.Peer, heartbeat *message.Heartbeat) {
-	if view := p.GetView(); view.GetLatestLoss().Index == 0 || heartbeat.CheckedIndex < view.GetSize() {
+	if heartbeat.LossTerm == p.GetView().GetLatestLoss().RestartTerm {
 		p.checkedIndices[from.Operator.ID] = max(p.checkedIndices[from.Operator.ID], heartbeat.CheckedIndex)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
@@ -241,4 +242,60 @@ func TestKnownIssueAbsentMemberWithholdsPruning(t *testing.T) {
 	}
 	c.RequireSuccess(c.SubmitAction(&record.Retire{Operator: c.Genesis.Operators[absent.Operator].Name, Immediate: true}))
 	c.RequireEqual("the stored generation count after the retirement", countStoredGenerations(c), expectedCount)
+}
+
+// An operator that lacks the record of the last resort sends such a heartbeat, whose index the new ledger has reached.
+func TestLateCheckOfALostLedgerAllowsNoPruning(t *testing.T) {
+	c, _ := startCluster(t, 4, false)
+	backup, unchecking := c.TakeBackup(), c.Genesis.Operators[0].SigningKey
+	var stale message.Heartbeat
+	c.Intercept = func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == unchecking {
+			stale = *heartbeat
+		}
+	}
+	reshareKey(c, 10)
+	c.Intercept = nil
+	c.RestoreBackup(backup)
+	c.AcceptLoss()
+	c.Intercept = func(m *refereetest.Message) {
+		if heartbeat, isHeartbeat := m.Content.(*message.Heartbeat); isHeartbeat && m.From == unchecking {
+			*heartbeat = stale
+			if heartbeat.CheckedIndex >= c.Leader.GetView().Size {
+				heartbeat.CheckedIndex = 0
+			}
+		}
+		m.IsDropped = m.From == unchecking && refereetest.HasType[*message.AcknowledgementSubmission](m)
+	}
+	reshareKey(c, 2)
+	if index := c.GetKey(c.Leader, "vault").Session.CloseIndex; index > stale.CheckedIndex {
+		t.Fatalf("the stale index %d is below the disputed session at %d", stale.CheckedIndex, index)
+	}
+	for index := 0; c.Leader.GetView().Size <= stale.CheckedIndex; index++ {
+		c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, fmt.Sprint(index)), 10*time.Second))
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 1, 2)
+
+	c.Intercept = nil
+	c.Loop.Advance(5 * time.Second)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 2)
+}
+
+func TestExemptionOfAPrunedGenerationIsAccepted(t *testing.T) {
+	c, _ := startCluster(t, 4, false)
+	reshareKey(c, 1)
+	issueIndex := c.GetKey(c.Leader, "vault").Session.CloseIndex
+	reshareKey(c, 2)
+	c.TakeBackup()
+	requireStoredGenerations(c, 0, 3)
+	c.RequireSuccess(c.SubmitAction(ledgertest.NewExemption(c.Leader.GetView(), issueIndex)))
+	view := c.Leader.GetView()
+	if protocoltest.Require(view.ExtendsCoverage(ledgertest.NewExemption(view, issueIndex).(*record.ExemptBranchKeys))) {
+		t.Error("a second exemption of the pruned generation extends the coverage")
+	}
+	c.RequireEqual("the row errors", c.GetMetric(c.Leader, "referee_row_errors_total"), 0)
+	reshareKey(c, 1)
 }
