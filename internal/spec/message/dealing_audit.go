@@ -52,10 +52,13 @@ func (m *DealingAuditRequest) Transcode(c *wire.Codec) {
 type DealingAuditResponse struct {
 	SessionID protocol.SessionID
 	Dealers   protocol.IndexSet
+	// LacksEpoch is set if the member has checked nothing, because its key file lacks the secret of its epoch.
+	LacksEpoch bool
 }
 
 // Transcode implements wire.Value.
 func (m *DealingAuditResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	wire.Uint(c, &m.Dealers)
+	c.Bool(&m.LacksEpoch)
 }

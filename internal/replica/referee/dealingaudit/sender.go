@@ -50,8 +50,11 @@ type sender struct {
 }
 
 type memberQueue struct {
-	operator   protocol.OperatorID
-	audits     []*audit
+	operator protocol.OperatorID
+	audits   []*audit
+	// deferred holds at most maxQueueLength audits for which the member lacked the epoch secret. They return to audits
+	// with its next link, because a restore of its key file needs a restart.
+	deferred   []*audit
 	isDue      bool
 	retryDelay time.Duration
 	retryTimer eventloop.Timer
@@ -61,8 +64,12 @@ func startSender(c *Context) *sender {
 	s := &sender{Context: c, auditCounts: make(map[protocol.SessionID]int)}
 	machine.HandleEvent(c, s.handleLedger)
 	machine.HandleEvent(c, func(peer machine.Connected) {
-		if peer.Role == machine.RoleOperator {
-			s.resetRetry(s.queues[peer.Operator.ID])
+		if peer.Role != machine.RoleOperator {
+			return
+		}
+		if q := s.queues[peer.Operator.ID]; q != nil {
+			q.audits, q.deferred = append(q.audits, q.deferred...), nil
+			s.resetRetry(q)
 		}
 	})
 	machine.HandleMessage(c, machine.RoleOperator, s.handleResponse)
@@ -90,10 +97,12 @@ func (s *sender) enqueueAudit(added *audit) {
 	for _, operator := range added.members {
 		q := s.queues[operator]
 		if q == nil {
-			q = &memberQueue{operator: operator, isDue: true}
-			s.queues[operator], s.due = q, append(s.due, q)
+			q = &memberQueue{operator: operator}
+			s.queues[operator] = q
 		}
-		q.audits = append(q.audits, added)
+		if q.audits = append(q.audits, added); len(q.audits) == 1 && !q.isDue {
+			q.retryDelay, q.isDue, s.due = 0, true, append(s.due, q)
+		}
 	}
 }
 
@@ -146,11 +155,37 @@ func (s *sender) isRemoved(operator protocol.OperatorID) bool {
 }
 
 func (s *sender) handleResponse(from machine.Peer, response *message.DealingAuditResponse) {
-	if q := s.queues[from.Operator.ID]; q != nil && q.audits[0].sessionID == response.SessionID {
+	switch q := s.queues[from.Operator.ID]; {
+	case q == nil || len(q.audits) == 0 || q.audits[0].sessionID != response.SessionID:
+	case response.LacksEpoch:
+		s.deferAudits(q, response.SessionID)
+	default:
 		s.removeAudits(q, func(a *audit) bool {
 			return a.sessionID == response.SessionID && response.Dealers.Contains(a.dealer)
 		})
 	}
+}
+
+// deferAudits lets the member of q continue with the session after id. It drops the oldest deferred audits, whose
+// secrets are the most likely to be erased, beyond maxQueueLength.
+func (s *sender) deferAudits(q *memberQueue, id protocol.SessionID) {
+	var remaining []*audit
+	for _, a := range q.audits {
+		if a.sessionID == id {
+			q.deferred = append(q.deferred, a)
+		} else {
+			remaining = append(remaining, a)
+		}
+	}
+	dropped := q.deferred[:max(len(q.deferred)-maxQueueLength, 0)]
+	q.audits, q.deferred = append(remaining, dropped...), q.deferred[len(dropped):]
+	if len(dropped) == 0 {
+		s.resetRetry(q)
+		return
+	}
+	s.RecordMetric(droppedMetric, len(dropped))
+	s.Logger.Warn("dropped the unused dealings of a member that lacks the epoch secret", "operator", q.operator)
+	s.removeAudits(q, func(a *audit) bool { return slices.Contains(dropped, a) })
 }
 
 // removeAudits ends the selected audits for the member of q, and continues with its next session.
@@ -171,8 +206,7 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 		return true
 	})
 	s.commitBatch(batch)
-	if len(q.audits) == 0 {
-		eventloop.StopTimer(q.retryTimer)
+	if len(q.audits)+len(q.deferred) == 0 {
 		delete(s.queues, q.operator)
 	}
 	s.resetRetry(q)
@@ -186,12 +220,10 @@ func (s *sender) releaseSession(id protocol.SessionID, writer kv.Writer) {
 	}
 }
 
-// resetRetry makes the request of q, which may be nil, due at once.
+// resetRetry makes the request of q due at once.
 func (s *sender) resetRetry(q *memberQueue) {
-	if q != nil {
-		q.retryDelay = 0
-		s.markDue(q)
-	}
+	q.retryDelay = 0
+	s.markDue(q)
 }
 
 func (s *sender) markDue(q *memberQueue) {

@@ -71,6 +71,7 @@ type Member struct {
 	expiryCursor      uint64
 	replayFilter      *replayFilter
 	meter, auditMeter *fairshare.Meter
+	auditedHeaders    *auditedHeaders
 	warningLimiter    *rate.Limiter
 	lateHeaders       lateHeaderQueue
 	restored          []*restoredSession
@@ -129,6 +130,7 @@ func New(config Config) *Member {
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
 		auditMeter:     fairshare.NewMeter(auditLimits),
+		auditedHeaders: newAuditedHeaders(),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host, store: config.HeaderStore}}
 }
