@@ -69,6 +69,10 @@ func (n *Node) loadRecoveries() error {
 	if _, err := n.readRow(recoveryStateKey, &n.recoveries); err != nil {
 		return err
 	}
+	if loss := n.recoveries.loss; loss != nil { // Release 0.5.0 has copied the record without its retirements.
+		action, _ := decodeRecovery(loss)
+		n.retention.addRemoval(&record.SignedAction{Action: action}, loss.Index)
+	}
 	n.applyRecoveries()
 	return nil
 }

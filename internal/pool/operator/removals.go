@@ -76,13 +76,15 @@ func (r *retention) storeRemovals(batch kv.Batch) {
 	}
 }
 
-// addRemoval does nothing unless body is a retirement or a verdict.
+// addRemoval does nothing unless body is a verdict, a retirement, or a last resort that retires operators.
 func (r *retention) addRemoval(body record.Body, ledgerIndex uint64) {
 	added := removal{ledgerIndex: ledgerIndex, graceEnd: r.node.loop.Now() + removalGracePeriod}
 	switch body := body.(type) {
 	case *record.SignedAction:
-		for _, retirement := range record.ListRetirements(body.Action) {
-			added.name = retirement.Operator
+		if record.GetRecovery(body) != nil { // No session outlasts a last resort.
+			added.graceEnd = 0
+		}
+		for _, added.name = range record.ListRetiredNames(body.Action) {
 			r.insertRemoval(added)
 		}
 	case record.Conviction:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
@@ -22,7 +23,7 @@ func forgeReshare(
 	generation := protocoltest.Require(view.GetVault(key.Session.VaultHash)).GetCurrentGeneration()
 	session := *protocoltest.Require(view.GetSession(generation.OpenIndex))
 	session.ID, session.OpenIndex = protocol.DeriveSessionID(session.VaultHash, 1, uint32(openIndex)), openIndex
-	session.Generation, session.Previous = 1, generation
+	session.Generation, session.Previous, session.Branch = 1, generation, view.GetLatestRecovery().GetBranchID()
 	session.Members = append(slices.Clone(session.Members[1:]), record.EpochID{Operator: recipient, Epoch: 1})
 	signed := &protocol.SignedDescriptor{Descriptor: *protocoltest.Require(view.GetDescriptor(&session)),
 		Credentials: protocol.EncodeCredentials(protocoltest.Require(view.ListCredentials(session.Members)))}
@@ -174,4 +175,32 @@ func findNonMember(key *query.Key) (id protocol.OperatorID) {
 		id++
 	}
 	return id
+}
+
+func TestHoldersRefuseAReshareToAnOperatorThatALastResortRetired(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 5})
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
+	key := c.GetKey(c.Leader, "vault")
+	id := findNonMember(key)
+	c.RestoreBackup(c.TakeBackup())
+	checkpoint := c.Replicas[0].GetView().ComputeCheckpoint()
+	authorization := ledgertest.SignCurrentAction(c.Replicas[0].GetView().GetAuthority(), &record.RecoverLedger{
+		RestartTerm: uint64(c.ReadWallClock().Unix()), Size: checkpoint.Size, Root: checkpoint.Root, AcceptsLoss: true,
+		SelectsVersion7: true, RetiredOperators: []string{c.Genesis.Operators[id].Name}})
+	for _, replica := range c.Replicas {
+		c.RequireSuccess(replica.Recover(authorization))
+	}
+	c.WaitForLeader()
+	c.Loop.Advance(time.Minute)
+	c.ResetOperators()
+	c.RequireEqual("the status", int(c.Leader.GetView().Registry.Operators[id].Status), int(state.StatusRetired))
+
+	countNewDealings := func(recipient protocol.OperatorID, openIndex uint64) int {
+		return countDealings(c, key, forgeReshare(c, key, recipient, openIndex))
+	}
+	size := c.Leader.GetView().Size
+	c.RequireEqual("the dealing count", countNewDealings(id, size), 0)
+	c.RequireEqual("the dealing count of a backdated reshare", countNewDealings(id, checkpoint.Size-1), 0)
+	c.RequireEqual("the dealing count for an active recipient", countNewDealings(key.Session.Members[0].Operator, size+1),
+		len(key.Session.Members))
 }
