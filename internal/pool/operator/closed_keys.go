@@ -10,8 +10,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
-// closedKeyQueriesPerSecond keys, with two queries each, take two fifths of a replica's budget for one operator.
-const closedKeyQueriesPerSecond = 100
+const (
+	// closedKeyQueriesPerSecond keys, with two queries each, take two fifths of a replica's budget for one operator.
+	closedKeyQueriesPerSecond = 100
+	// ejectedKeyQueriesPerSecond keys take four fifths of it, because an ejected operator is charged 100 times as much.
+	ejectedKeyQueriesPerSecond = 2
+)
 
 // sweepClosedKeys asks about each share that remains in an erasable epoch. No reshare replaces that of a closed vault,
 // and the outcome stream lacks a reshare that was pruned while the operator was absent.
@@ -54,6 +58,9 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 		return
 	}
 	queryCount := min(len(publicKeys), closedKeyQueriesPerSecond)
+	if n.epochs.registration.Membership == message.MembershipEjected {
+		queryCount = min(queryCount, ejectedKeyQueriesPerSecond)
+	}
 	for _, publicKey := range publicKeys[:queryCount] {
 		n.options.Sender.Send(leader, &message.ClosedKeyQuery{PublicKey: publicKey})
 		n.deleteIfSuperseded(publicKey)

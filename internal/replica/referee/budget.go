@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/verdicts"
 	"github.com/fuller-keyforge/keyforge/internal/session/dkg/dispute"
@@ -109,9 +110,13 @@ func (n *Node) estimateCost(peer machine.Peer, worker signature.PublicKey, recei
 		if !n.process.IsLeader(peer.Index) {
 			return queryCost
 		}
-	case *message.SessionQuery, *message.CertifiedOutcomeQuery, *message.StatementQuery, *message.CheckpointRequest,
-		*message.ConsistencyRequest, *message.LedgerSizeRequest,
-		*message.ExportQuery, *message.ClosedKeyQuery, *message.RetainedRecordRequest:
+	case *message.CertifiedOutcomeQuery, *message.ClosedKeyQuery: // A retired operator sends these to erase its shares.
+		if peer.Role == machine.RoleOperator && peer.Operator.Status == state.StatusEjected {
+			return abuseFactor * queryCost
+		}
+		return queryCost
+	case *message.SessionQuery, *message.StatementQuery, *message.CheckpointRequest, *message.ConsistencyRequest,
+		*message.LedgerSizeRequest, *message.ExportQuery, *message.RetainedRecordRequest:
 		if peer.Role == machine.RoleOperator && peer.Operator.IsRemoved() {
 			return abuseFactor * queryCost
 		}
