@@ -2,7 +2,6 @@ package referee_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,16 +13,7 @@ import (
 
 // loseOperators drops all messages of ids, and of no other operator, and waits until the ledger shows them lost.
 func loseOperators(c *refereetest.Cluster, ids ...protocol.OperatorID) {
-	c.Intercept = func(m *refereetest.Message) {
-		m.IsDropped = slices.ContainsFunc(ids, func(id protocol.OperatorID) bool {
-			return m.From == c.Genesis.Operators[id].SigningKey || m.To == c.Genesis.Operators[id].SigningKey
-		})
-	}
-	c.WaitUntil("the operators are lost", time.Minute, func() bool {
-		return !slices.ContainsFunc(ids, func(id protocol.OperatorID) bool {
-			return getAvailability(c, id) != record.AvailabilityLost
-		})
-	})
+	disconnectOperators(c, record.AvailabilityLost, ids...)
 }
 
 func countLiveHolders(c *refereetest.Cluster, vaultID string) int {

@@ -131,6 +131,8 @@ type Rules struct {
 
 	// FillsWitnessSets keeps each witness set at GetMinWitnessCount members, with operators that are not eligible.
 	FillsWitnessSets bool
+	// SkipsOfflineReplacements prefers online operators for the vacancies of a committee with fewer than t online members.
+	SkipsOfflineReplacements bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -203,6 +205,8 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			RetiresJointly:      since(protocol.Version6),
 
 			FillsWitnessSets: since(protocol.Version7),
+
+			SkipsOfflineReplacements: since(protocol.Version7),
 		}
 	}
 	return rules

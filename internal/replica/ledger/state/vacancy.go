@@ -36,7 +36,7 @@ func selectMembers(
 	}
 	row := redraw.redrawRow
 	if redraw.state.IsPending() && view.Rules.FailsUnfillableRedraws && view.Registry.CheckRedrawCommittee() != nil {
-		members, err := view.Registry.FillVacancies(current.Members, ranking)
+		members, err := view.selectReplacements(current.Members, ranking)
 		return members, func(t *transaction) {
 			row.failureIndex = t.index
 			t.putRedraw(vault, row)
@@ -45,7 +45,7 @@ func selectMembers(
 	if redraw.state.IsPending() {
 		current.Members = nil
 	}
-	members, err := view.Registry.FillVacancies(current.Members, ranking)
+	members, err := view.selectReplacements(current.Members, ranking)
 	if redraw.state == RedrawRequested {
 		return members, func(t *transaction) {
 			row.openIndex = t.index
@@ -53,6 +53,49 @@ func selectMembers(
 		}, err
 	}
 	return members, skipMutation, err
+}
+
+// PlanRepair returns the committee that the vault's next reshare would get, or nil while a redraw is pending.
+func (v *View) PlanRepair(vault *Vault, current []record.EpochID) ([]record.EpochID, error) {
+	redraw, err := v.getRedraw(vault)
+	if err != nil || redraw.state.IsPending() || !v.Rules.RanksCommittees {
+		return nil, err
+	}
+	ranking, err := v.rankForKey(vault, redraw.requestCount)
+	if err != nil {
+		return nil, err
+	}
+	return v.selectReplacements(current, ranking)
+}
+
+// selectReplacements is FillVacancies, but ranks offline operators last if the committee would have fewer than t online
+// members, with which no session can issue a key. Like a draw, it skips at most a fifth of the pool.
+func (v *View) selectReplacements(committee []record.EpochID, ranking iter.Seq[*Operator]) ([]record.EpochID, error) {
+	r := v.Registry
+	filled, err := r.FillVacancies(committee, ranking)
+	onlineCount := 0
+	for _, member := range filled {
+		if !r.Operators[member.Operator].IsUnavailable() {
+			onlineCount++
+		}
+	}
+	if err != nil || !v.Rules.SkipsOfflineReplacements || onlineCount >= int(r.genesis.Threshold) {
+		return filled, err
+	}
+	drawable := slices.DeleteFunc(slices.Clone(r.Operators), func(o *Operator) bool { return !o.IsDrawable() })
+	skipped := slices.DeleteFunc(listUnavailable(drawable), func(o *Operator) bool {
+		return !o.isEligible() || FindMember(committee, o.ID) != 0
+	})
+	skipped = skipped[:min(len(skipped), len(drawable)/skipDivisor)]
+	var preferred, deferred []*Operator
+	for operator := range ranking {
+		if slices.Contains(skipped, operator) {
+			deferred = append(deferred, operator)
+		} else {
+			preferred = append(preferred, operator)
+		}
+	}
+	return r.FillVacancies(committee, slices.Values(append(preferred, deferred...)))
 }
 
 // isEligible reports whether the operator can fill a vacancy. It may be offline.

@@ -132,7 +132,7 @@ func (c *classifier) classifyKey(current *state.CurrentKey) (key classifiedKey) 
 	key.blocksRetirement = registry.FindRetiringMembers(current.Members)&^c.exemptKeys[key.IssueIndex].ExemptMembers != 0
 	if key.isBelowThreshold = counts.getCount(offsetDealer) < threshold; !key.isBelowThreshold {
 		key.isRepairable, key.isBelowMargin = true, key.LiveHolderCount < c.minLiveHolderCount
-		key.lacksReplacement = !canImprove(registry, current.Members)
+		key.lacksReplacement = ComputeGain(registry, current.Members) == GainNone
 	}
 	return key
 }
@@ -145,9 +145,28 @@ func NeedsRepair(registry *state.Registry, committee []record.EpochID, minLiveHo
 		})
 }
 
-// canImprove reports whether a reshare would replace a member or an epoch of committee.
-func canImprove(registry *state.Registry, committee []record.EpochID) bool {
+// Gain is what a reshare would do for the live holders of a key.
+type Gain uint8
+
+// The gains, in ascending order. The new epoch of a live holder is none.
+const (
+	GainNone Gain = iota
+	// GainEpoch means that a lost member would get a share for its new epoch.
+	GainEpoch
+	// GainMember means that a member would be replaced.
+	GainMember
+)
+
+// ComputeGain returns the largest gain of a reshare of committee.
+func ComputeGain(registry *state.Registry, committee []record.EpochID) (gain Gain) {
 	// The number of vacancies that can be filled does not depend on the ranking.
-	filled, err := registry.FillVacancies(committee, slices.Values(registry.Operators))
-	return err == nil && !slices.Equal(filled, committee)
+	filled, _ := registry.FillVacancies(committee, slices.Values(registry.Operators)) // It is nil after an error.
+	for index, member := range filled {
+		if member.Operator != committee[index].Operator {
+			return GainMember
+		} else if member != committee[index] && !registry.Operators[member.Operator].IsLiveHolder() {
+			gain = GainEpoch
+		}
+	}
+	return gain
 }

@@ -15,6 +15,7 @@ type Ledger interface {
 	GetCounters() state.Counters
 	GetDeparture(operator protocol.OperatorID) (state.Departure, error)
 	GetKeyRecord(issueIndex uint64) (*protocol.KeyRecord, error)
+	GetRecord(index uint64) (*record.Record, error)
 	GetSession(openIndex uint64) (*state.Session, error)
 	GetVault(hash protocol.Digest) (*state.Vault, error)
 	ListDueRetirements() ([]*record.CompleteRetirement, error)

@@ -22,22 +22,25 @@ type failedKey struct {
 	failed  protocol.IndexSet
 	// isDue is set once the limits have allowed the generation's reshare.
 	isDue bool
+	// checkTime is when its latest check ended, or a recheck started.
+	checkTime time.Duration
 }
 
 // observeCheck counts failures against the checked key, and queues its reshare to the same members.
 func (p *planner) observeCheck(check machine.KeyChecked) {
 	issueIndex := check.Session.CloseIndex
-	key := p.failures[issueIndex]
-	if key == nil {
+	key, isKnown := p.failures[issueIndex]
+	if !isKnown {
 		key = &failedKey{session: check.Session}
 	}
-	key.failed = key.failed&^check.Proved | check.Failed
+	p.rechecks.recordProofs(check, p.Now())
+	key.failed, key.checkTime = key.failed&^check.Proved|check.Failed, p.Now()
 	if key.failed == 0 {
 		delete(p.failures, issueIndex)
 		return
 	}
-	if len(p.failures) < maxFailedKeyCount {
-		p.failures[issueIndex] = key
+	if !isKnown && len(p.failures) < maxFailedKeyCount {
+		p.failures[issueIndex], p.rechecks.keys = key, append(p.rechecks.keys, key)
 	}
 	if check.Proved.Count() < int(p.Genesis.Threshold) {
 		return

@@ -3,13 +3,16 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/liveness"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/plan"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -36,6 +39,7 @@ type planner struct {
 	rotations *rotationScanner
 	// failures holds the current generations whose last possession check had failures, by issue index.
 	failures map[uint64]*failedKey
+	rechecks recheckQueue
 	// urgentRepairTimes holds when each vault last used its exception from the per-key limit.
 	urgentRepairTimes map[protocol.Digest]time.Duration
 	// running holds the generations whose repair is being loaded, queued, open, or waits for its possession check.
@@ -60,11 +64,13 @@ type repair struct {
 func Start(c *Context) {
 	p := &planner{Context: c, margins: newMarginScanner(c), rotations: newRotationScanner(c),
 		failures: make(map[uint64]*failedKey), running: make(map[state.Generation]bool),
-		urgentRepairTimes: make(map[protocol.Digest]time.Duration)}
+		urgentRepairTimes: make(map[protocol.Digest]time.Duration),
+		rechecks:          recheckQueue{proofTimes: make(map[record.EpochID]time.Duration)}}
 	machine.HandleEvent(c, (&retirementCompleter{Context: c}).completeRetirements)
 	machine.HandleEvent(c, p.planScans)
 	machine.HandleEvent(c, p.startRepairs)
 	machine.HandleEvent(c, p.observeCheck)
+	machine.HandleEvent(c, p.recheckKeys)
 	machine.HandleEvent(c, p.forgetSupersededFailures)
 	machine.HandleEvent(c, p.margins.observeRecords)
 	machine.HandleEvent(c, p.addStatus)
@@ -117,10 +123,10 @@ func (p *planner) startRepairs(machine.Tick) {
 
 // loadRepairs reads outside the loop, because the rows of an old key are in no cache.
 func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
-	errs := make([]error, len(repairs))
+	errs, now := make([]error, len(repairs)), p.WallClock()
 	p.Offload(func() {
 		for index, r := range repairs {
-			errs[index] = r.loadVault(view)
+			errs[index] = r.loadVault(view, now)
 		}
 	}, func() {
 		for index, r := range repairs {
@@ -140,13 +146,21 @@ func (p *planner) loadRepairs(view Ledger, repairs []*repair) {
 
 // loadVault leaves r.vault nil if the generation is superseded, or is to wait. A reshare keeps its offline members, and
 // encrypting their shares verifiably costs several times as much as the reshare does once they have returned.
-func (r *repair) loadVault(view Ledger) error {
+func (r *repair) loadVault(view Ledger, now time.Time) error {
 	session, err := view.GetSession(r.generation.OpenIndex)
+	if errors.Is(err, ledger.ErrPruned) {
+		return nil
+	}
 	if err != nil || r.canWait && slices.ContainsFunc(session.Members, func(member record.EpochID) bool {
 		operator := view.GetRegistry().Operators[member.Operator]
 		return operator.IsLiveHolder() && operator.IsUnavailable()
 	}) {
 		return err
+	}
+	if r.lacksHolders && plan.ComputeGain(view.GetRegistry(), session.Members) == plan.GainEpoch {
+		if isAllowed, err := isWithinDailyLimit(view, session, now); !isAllowed || err != nil {
+			return err
+		}
 	}
 	vault, err := view.GetVault(session.VaultHash)
 	if err == nil && vault.GetCurrentGeneration() == r.generation && vault.Closing.State != state.VaultClosed {

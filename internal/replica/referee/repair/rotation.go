@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
@@ -16,7 +17,8 @@ const (
 	// maxEpochRetirementCount limits the RetireEpoch records in flight.
 	maxEpochRetirementCount = 64
 	// A term retires epochRetirementBurst epochs of one operator, and one more per epochRetirementInterval.
-	// With state.MaxLiveEpochCount, this bounds the epochs that an operator adds to the ledger.
+	// With state.MaxLiveEpochCount, this bounds the epochs that an operator adds to the ledger. The limit applies neither
+	// to a removed operator nor to the epochs before a rotation of the pool.
 	epochRetirementBurst    = 32
 	epochRetirementInterval = 24 * time.Hour
 	// unrestrictedGenerationCount is how many of a key's first generations any rotation replaces at once.
@@ -85,6 +87,17 @@ func isWithinKeyLimit(session *state.Session, now time.Time, minAge time.Duratio
 		session.OpenTime > clampTimestamp(now.Add(minAge))
 }
 
+// isWithinDailyLimit reports whether a lost holder's rotation may cause a reshare of the generation that session
+// issued. It allows two reshares per urgentRepairInterval, so that one recent reshare does not delay the repair.
+func isWithinDailyLimit(view Ledger, session *state.Session, now time.Time) (bool, error) {
+	if session.Generation < unrestrictedGenerationCount {
+		return true, nil
+	}
+	previous, err := view.GetRecord(session.Previous.OpenIndex)
+	return err == nil && isWithinKeyLimit(&state.Session{Generation: session.Generation, OpenTime: previous.Time}, now,
+		urgentRepairInterval), err
+}
+
 // clampTimestamp converts a time that may precede 1970.
 func clampTimestamp(value time.Time) record.Timestamp {
 	return record.NewTimestamp(time.UnixMilli(max(value.UnixMilli(), 0)))
@@ -106,6 +119,8 @@ type rotationScanner struct {
 	// retiredEpochCounts counts the epochs that this term has retired, by operator.
 	retiredEpochCounts map[protocol.OperatorID]int
 	termStartTime      time.Duration
+	// limitedNames lists the operators whose oldest epoch waits only for the limit on retirements.
+	limitedNames []string
 }
 
 func newRotationScanner(c *Context) *rotationScanner {
@@ -178,6 +193,7 @@ func (r rotationPolicy) findKeys(startIndex uint64) (found []state.Generation, n
 func (p *rotationScanner) retireEpochs() (hasOutdatedKeys bool) {
 	registry, canPropose := p.GetView().GetRegistry(), p.retirementCount == 0
 	retirementLimit := epochRetirementBurst + int((p.Now()-p.termStartTime)/epochRetirementInterval)
+	p.limitedNames = nil
 	for _, operator := range registry.Operators {
 		if len(operator.Epochs) == 0 || len(operator.Epochs) == 1 && !operator.IsRemoved() {
 			continue
@@ -185,17 +201,40 @@ func (p *rotationScanner) retireEpochs() (hasOutdatedKeys bool) {
 		oldest := operator.Epochs[0]
 		hasOutdatedKeys = hasOutdatedKeys || operator.IsDrawable() &&
 			slices.ContainsFunc(operator.Epochs[:len(operator.Epochs)-1], (*state.Epoch).IsReferenced)
-		if canPropose && !oldest.IsReferenced() && p.retirementCount < maxEpochRetirementCount &&
-			p.retiredEpochCounts[operator.ID] < retirementLimit {
+		if oldest.IsReferenced() {
+			continue
+		}
+		id := record.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}
+		isOverLimit := p.retiredEpochCounts[operator.ID] >= retirementLimit
+		if isOverLimit && !operator.IsRemoved() && !p.precedesPoolRotation(id) {
+			p.limitedNames = append(p.limitedNames, operator.Name)
+		} else if canPropose && p.retirementCount < maxEpochRetirementCount {
 			p.retirementCount++
-			p.ProposeRecord(&record.RetireEpoch{EpochID: record.EpochID{Operator: operator.ID, Epoch: oldest.Keys.Epoch}},
-				func(err error) {
-					p.retirementCount--
-					if err == nil {
-						p.retiredEpochCounts[operator.ID]++
-					}
-				})
+			p.ProposeRecord(&record.RetireEpoch{EpochID: id}, func(err error) {
+				p.retirementCount--
+				if err == nil && !isOverLimit {
+					p.retiredEpochCounts[operator.ID]++
+				}
+			})
 		}
 	}
 	return hasOutdatedKeys
+}
+
+func (p *rotationScanner) precedesPoolRotation(id record.EpochID) bool {
+	isRequired, err := p.GetView().PrecedesPoolRotation(id)
+	if err != nil {
+		p.ReportFailure(err)
+	}
+	return isRequired
+}
+
+// addStatus reports a notice, because one faulty operator can cause it.
+func (p *rotationScanner) addStatus(replica *status.Replica) {
+	if len(p.limitedNames) > 0 {
+		replica.AddProblem(status.Notice, "rotate less often; `keyforge admin rotate-pool` retires all earlier epochs",
+			"%s old epoch secrets after many rotations, because the leader retires only one of its epochs a day: %s",
+			protocol.FormatCount(len(p.limitedNames), "operator keeps", "operators each keep"),
+			protocol.FormatNames(p.limitedNames))
+	}
 }

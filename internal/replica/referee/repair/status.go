@@ -22,6 +22,7 @@ func formatExamples(keys plan.KeyGroup) string {
 
 func (p *planner) addStatus(replica *status.Replica) {
 	p.addFailureStatus(replica)
+	p.rotations.addStatus(replica)
 	report, isRepairCountKnown, isUnavailableCountKnown := p.margins.getReport()
 	if !isRepairCountKnown || !isUnavailableCountKnown {
 		replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
@@ -52,9 +53,12 @@ func (p *planner) addStatus(replica *status.Replica) {
 	}
 	if keys := report.BlockingRetirement; keys.Count > 0 && p.margins.rescanDelay > minRescanDelay &&
 		!p.margins.hasProgress {
-		replica.AddProblem(status.Degraded, "bring their holders back, or give them up with `keyforge admin exempt-keys`",
-			"retirements wait for %s not move: %s", protocol.FormatCount(keys.Count, "key that does", "keys that do"),
-			formatExamples(keys))
+		remedy := "bring offline holders and replacements back, or admit operators"
+		if report.Unavailable.Count+report.BelowThreshold.Count > 0 || len(p.failures) > 0 {
+			remedy = "bring their holders back, or give up those that can never sign again with `keyforge admin exempt-keys`"
+		}
+		replica.AddProblem(status.Degraded, remedy, "retirements wait for %s not move: %s",
+			protocol.FormatCount(keys.Count, "key that does", "keys that do"), formatExamples(keys))
 	}
 }
 

@@ -26,6 +26,7 @@ type Ledger interface {
 	ListCredentials(committee []record.EpochID) (credentials []protocol.Credential, err error)
 	ListExchangeProofs(descriptor *protocol.Descriptor) (proofs protocol.ExchangeProofs, err error)
 	ListOpenSessions() (sessions []*state.Session, err error)
+	PlanRepair(vault *state.Vault, current []record.EpochID) ([]record.EpochID, error)
 }
 
 // Context holds the dependencies of this package's machines.

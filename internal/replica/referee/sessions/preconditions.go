@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -57,6 +58,28 @@ func (m *manager) checkDealers(vault *state.Vault) error {
 		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
 			"%d holders of the key are reachable, a reshare needs %d; unreachable or removed: %s", dealerCount,
 			m.Genesis.Threshold, protocol.FormatNames(unreachable))
+	}
+	return m.checkRecipients(vault, current.Members)
+}
+
+// checkRecipients refuses a reshare whose committee would have too few reachable members, because each attempt would
+// abort. It accepts a redraw, which returns to current only after aborted attempts.
+func (m *manager) checkRecipients(vault *state.Vault, current []record.EpochID) error {
+	view, threshold := m.GetView(), int(m.Genesis.Threshold)
+	kept := slices.DeleteFunc(slices.Clone(current), func(member record.EpochID) bool {
+		return !view.GetRegistry().Operators[member.Operator].IsLiveHolder()
+	})
+	if len(kept)-len(m.listUnreachable(kept)) >= threshold {
+		return nil
+	}
+	members, err := view.PlanRepair(vault, current)
+	if members == nil || err != nil {
+		return nil // The opening record meets the same error.
+	}
+	if unreachable := m.listUnreachable(members); len(members)-len(unreachable) < threshold {
+		return refusal.NewWithDelay(refusal.TooFewOperators, refusal.UnavailableRetryDelay,
+			"%d members of the key's next committee are reachable, a reshare needs %d; unreachable: %s",
+			len(members)-len(unreachable), threshold, protocol.FormatNames(unreachable))
 	}
 	return nil
 }
