@@ -105,13 +105,14 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		t.Errorf("a cycle over %d pages took %d checks, expected %d", len(paths), cycleLength, expected)
 	}
 	// The cyclic reading is past the first page, and reaches page 40 at the second check. A change of the listing makes
-	// the check read the pages before the damage, and open at most prefetchCount from there on.
+	// the check read the pages before the damage, and open at most prefetchCount from there on. One request confirms that
+	// the first page is absent.
 	for _, damage := range []struct {
 		index, expectedCheckCount int
 		maxReadCount              int32
 		edit                      func([]byte) []byte
 	}{
-		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, 0, nil}, {5, 1, 5 + prefetchCount, nil},
+		{len(paths) - 1, 1, maxReadCount, nil}, {0, 1, 1, nil}, {5, 1, 5 + prefetchCount, nil},
 		{40, 1, 40 + prefetchCount, nil}, {5, 1, 5 + prefetchCount, dropLastByte}, {40, 2, maxReadCount, flipLastByte},
 	} {
 		if int(damage.maxReadCount) >= len(paths)-1 {

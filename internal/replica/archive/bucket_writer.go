@@ -9,8 +9,16 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 )
 
-// bucketWriter stores each page as a file of its own, because an object cannot grow. Only the head is ever replaced.
+// maxHeadVersionCount is the number of writes after which the head gets a new name. A versioned bucket keeps each
+// write, servers limit the versions of one object, and Object Lock forbids their deletion.
+const maxHeadVersionCount = 8
+
+// bucketWriter stores each page as a file of its own, because an object cannot grow. Only heads are ever replaced.
 type bucketWriter struct {
+	// headName has been written headVersionCount times.
+	headName         string
+	headVersionCount int
+
 	files  Files
 	bucket Bucket
 	// ctx ends the repetition of a write.
@@ -23,9 +31,22 @@ func openBucket(ctx context.Context, files Files, bucket Bucket) (*bucketWriter,
 	}
 	isNew, err := isNewLocation(ctx, bucket)
 	if err == nil && isNew {
-		err = bucket.CreateObject(ctx, headFileName, encodeHead(1))
+		if err = bucket.CheckPrefix(); err == nil {
+			err = bucket.CreateObject(ctx, headFileName, encodeHead(1))
+		}
 	}
-	return &bucketWriter{files, bucket, ctx}, err
+	if errors.Is(err, fs.ErrExist) { // The listing is older than the archive.
+		err = nil
+	}
+	return &bucketWriter{files: files, bucket: bucket, ctx: ctx}, err
+}
+
+func (w *bucketWriter) writeHead(ctx context.Context, size uint64) error {
+	if w.headName == "" || w.headVersionCount == maxHeadVersionCount {
+		w.headName, w.headVersionCount = formatHeadName(size), 0
+	}
+	w.headVersionCount++
+	return w.bucket.WriteObject(ctx, w.headName, encodeHead(size))
 }
 
 // Close implements Writer.
@@ -41,9 +62,10 @@ func (w *bucketWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.Rebu
 		return nil, fmt.Errorf("%s in %s ends with an interrupted write; extend the directory once more, and copy it again",
 			formatFileName(end.fileStart), w.bucket)
 	}
-	resumed.writer = w
-	// A crash may have left the head behind.
-	return resumed, w.bucket.WriteObject(ctx, headFileName, encodeHead(end.size))
+	if resumed.writer = w; end.headSize < end.size { // A crash has left the head behind.
+		err = w.writeHead(ctx, end.size)
+	}
+	return resumed, err
 }
 
 // WritePage implements PageWriter. The page is durable once it returns.
@@ -55,5 +77,5 @@ func (w *bucketWriter) WritePage(page *Page) error {
 	} else if err != nil {
 		return err
 	}
-	return w.bucket.WriteObject(w.ctx, headFileName, encodeHead(page.GetEnd()))
+	return w.writeHead(w.ctx, page.GetEnd())
 }

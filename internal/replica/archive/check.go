@@ -38,11 +38,11 @@ func (p *CheckProgress) Transcode(c *wire.Codec) {
 }
 
 // extendListing lists all files, and reports whether they begin with those of previous.
-func (f Files) extendListing(
+func (s *archiveScan) extendListing(
 	ctx context.Context, previous fileListing,
 ) (current fileListing, isPrefix bool, err error) {
 	var digest [sha256.Size]byte
-	err = f.listPageFiles(ctx, 1, listLimit, func(start uint64, file objectstore.Object) bool {
+	err = s.list.visitNumberedFiles(ctx, pagesFilePrefix, 1, listLimit, func(start uint64, file objectstore.Object) bool {
 		current = fileListing{start, digest}
 		digest = sha256.Sum256(fmt.Appendf(nil, "%x,%d,%d", digest, start, file.Size))
 		isPrefix = isPrefix || current == previous
@@ -54,14 +54,18 @@ func (f Files) extendListing(
 // CheckPages fails unless the archive holds the entries of view. It reads the pages that are new since the last check,
 // and a bounded part of the earlier ones. It reads all of them if an earlier file is absent or has another size.
 func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *CheckProgress) error {
-	listing, isPrefix, err := f.extendListing(ctx, progress.listing) // First, so that the scan covers its new files.
+	scan, err := f.openScan(ctx)
+	if err != nil {
+		return err
+	}
+	listing, isPrefix, err := scan.extendListing(ctx, progress.listing) // First, so that the scan covers its new files.
 	if err != nil {
 		return err
 	} else if !isPrefix {
 		*progress = CheckProgress{}
 	}
 	recent := &pageComparison{view: view}
-	end, err := f.scanPages(ctx, max(min(progress.Size, view.Size), 2)-1, recent.comparePage)
+	end, err := scan.scanRemainingFiles(ctx, max(min(progress.Size, view.Size), 2)-1, recent.comparePage)
 	if err == nil && end.size < view.Size {
 		err = newDamageError("it has %d of the %d entries that were replayed", end.size, view.Size)
 	}
@@ -72,7 +76,7 @@ func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *Chec
 		return nil
 	}
 	earlier := &pageComparison{view: view}
-	end, err = f.scanFiles(ctx, max(progress.NextIndex, 1), f.Location.getCheckBytes(), earlier.comparePage)
+	end, err = scan.scanFiles(ctx, max(progress.NextIndex, 1), f.Location.getCheckBytes(), earlier.comparePage)
 	if err != nil {
 		return err
 	}

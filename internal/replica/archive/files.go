@@ -9,21 +9,18 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strconv"
-	"strings"
+	"math"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
 const (
 	headFileName    = "head.json"
 	maxHeadFileSize = 4 << 10
 	pagesFilePrefix = "pages-"
-	// listLimit is the most that S3 returns at once.
-	listLimit = 1000
+	headsFilePrefix = "heads-"
 	// scanBytes bounds the files that a scan lists, and so holds in memory, at once. A file counts at least minFileBytes.
 	scanBytes    = 256 << 20
 	minFileBytes = 256 << 10
@@ -51,11 +48,16 @@ func encodeHead(size uint64) []byte {
 	return append(content, '\n')
 }
 
+// formatHeadName returns the name of the head that a bucketWriter starts at size. The latest one is listed first.
+func formatHeadName(size uint64) string {
+	return formatNumberedName(headsFilePrefix, math.MaxUint64-size)
+}
+
 // readHead returns damage for a head that is absent or invalid, and err if the location fails.
-func (f Files) readHead(ctx context.Context) (head archiveHead, damage, err error) {
-	file, err := f.Location.openFile(ctx, headFileName)
+func (f Files) readHead(ctx context.Context, name string) (head archiveHead, damage, err error) {
+	file, err := f.Location.openFile(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return head, fmt.Errorf("%w: %s: %w", ErrDamaged, headFileName, fs.ErrNotExist), nil
+		return head, fmt.Errorf("%w: %s: %w", ErrDamaged, name, fs.ErrNotExist), nil
 	} else if err != nil {
 		return head, nil, err
 	}
@@ -65,80 +67,43 @@ func (f Files) readHead(ctx context.Context) (head archiveHead, damage, err erro
 		err = wire.DecodeJSON(content, &head)
 	}
 	if err != nil {
-		return head, newDamageError("%s: %v", headFileName, err), nil
+		return head, newDamageError("%s: %v", name, err), nil
 	}
 	return head, nil, nil
 }
 
 // formatFileName returns the name of the file whose first page starts at a ledger index.
-func formatFileName(start uint64) string { return fmt.Sprintf("%s%020d", pagesFilePrefix, start) }
+func formatFileName(start uint64) string { return formatNumberedName(pagesFilePrefix, start) }
 
-// isNewLocation reports whether location is empty. It fails if it holds only other files than an archive's.
-func isNewLocation(ctx context.Context, location Location) (isNew bool, _ error) {
-	files, err := location.listFiles(ctx, "", listLimit)
-	for _, file := range files {
-		switch name := file.Name; {
-		case name == headFileName || strings.HasPrefix(name, pagesFilePrefix):
-			return false, nil
-		case name != "lost+found" && !strings.HasPrefix(name, "."):
-			err = fmt.Errorf("%s contains %s, expected an archive or an empty directory", location, name)
-		}
-	}
-	return true, err
+// archiveScan reads the files with one listing and one head.
+type archiveScan struct {
+	Files
+	list listFunc
+	// head is the larger of headFileName and the latest numbered one, and headName names it.
+	head       archiveHead
+	headName   string
+	headDamage error
 }
 
-// listPageFiles visits the files that start at ledger index minStart or later, in order, until visit returns false.
-func (f Files) listPageFiles(
-	ctx context.Context, minStart uint64, pageSize int, visit func(start uint64, file objectstore.Object) bool,
-) error {
-	for startAfter := formatFileName(max(minStart, 1) - 1); ; {
-		files, err := f.Location.listFiles(ctx, startAfter, pageSize)
-		for _, file := range files {
-			start, parseErr := strconv.ParseUint(strings.TrimPrefix(file.Name, pagesFilePrefix), 10, 64)
-			if startAfter = file.Name; parseErr == nil && file.Name == formatFileName(start) && !visit(start, file) {
-				return nil
-			}
-		}
-		if err != nil || len(files) < pageSize {
-			return err
-		}
+// openScan reads the head before any page, so that the files hold all that it counts.
+func (f Files) openScan(ctx context.Context) (_ *archiveScan, err error) {
+	s := &archiveScan{Files: f, headName: headFileName}
+	if s.list, err = f.Location.openListing(); err != nil {
+		return nil, err
 	}
-}
-
-// findFirstStart returns the start of the first file at or after minStart, or 0 if there is none.
-func (f Files) findFirstStart(ctx context.Context, minStart uint64) (first uint64, err error) {
-	err = f.listPageFiles(ctx, minStart, 1, func(start uint64, _ objectstore.Object) bool { first = start; return false })
-	return first, err
-}
-
-// listFileStarts returns the starts of about maxBytes of files, from the one that holds the ledger index. nextStart is
-// that of the following file, or 0.
-func (f Files) listFileStarts(
-	ctx context.Context, index uint64, maxBytes int64,
-) (starts []uint64, nextStart uint64, _ error) {
-	// A bucket lists only forward.
-	minStart := index
-	for distance := uint64(64); minStart > 1; distance *= 16 {
-		if first, err := f.findFirstStart(ctx, minStart); err != nil {
-			return nil, 0, err
-		} else if first != 0 && first <= index {
-			break
-		}
-		minStart -= min(minStart-1, distance)
+	if s.head, s.headDamage, err = f.readHead(ctx, headFileName); err != nil {
+		return nil, err
 	}
-	var byteCount int64
-	err := f.listPageFiles(ctx, minStart, listLimit, func(start uint64, file objectstore.Object) bool {
-		if start <= index {
-			starts, byteCount = nil, 0
-		}
-		if byteCount >= maxBytes {
-			nextStart = start
-			return false
-		}
-		starts, byteCount = append(starts, start), byteCount+max(file.Size, minFileBytes)
-		return true
-	})
-	return starts, nextStart, err
+	number, err := s.list.findFirstNumber(ctx, headsFilePrefix, 1)
+	if number == 0 {
+		return s, err
+	}
+	name := formatNumberedName(headsFilePrefix, number)
+	head, damage, err := f.readHead(ctx, name)
+	if s.headDamage = cmp.Or(s.headDamage, damage); head.Size > s.head.Size {
+		s.head, s.headName = head, name
+	}
+	return s, err
 }
 
 // archiveEnd is the position after the last complete page of a scan.
@@ -146,63 +111,103 @@ type archiveEnd struct {
 	// size is the number of entries, and fileStart is 0 if there is no file.
 	size, fileStart uint64
 	frames          frameChain
+	// headSize is the size that the head expects.
+	headSize uint64
 	// isComplete is set if no file follows, and hasIncompleteFrame if an interrupted write does.
 	isComplete, hasIncompleteFrame bool
 }
 
 // scanPages checks the hashes and the order of the pages, from the file that holds the ledger index on, and passes each
 // to visit.
-func (f Files) scanPages(ctx context.Context, index uint64, visit func(*Page) error) (end archiveEnd, err error) {
+func (f Files) scanPages(ctx context.Context, index uint64, visit func(*Page) error) (archiveEnd, error) {
+	scan, err := f.openScan(ctx)
+	if err != nil {
+		return archiveEnd{size: 1}, err
+	}
+	return scan.scanRemainingFiles(ctx, index, visit)
+}
+
+func (s *archiveScan) scanRemainingFiles(
+	ctx context.Context, index uint64, visit func(*Page) error,
+) (end archiveEnd, err error) {
 	for ; !end.isComplete && err == nil; index = end.size {
-		end, err = f.scanFiles(ctx, index, scanBytes, visit)
+		end, err = s.scanFiles(ctx, index, scanBytes, visit)
 	}
 	return end, err
 }
 
 // scanFiles is scanPages for about maxBytes.
-func (f Files) scanFiles(
+func (s *archiveScan) scanFiles(
 	ctx context.Context, index uint64, maxBytes int64, visit func(*Page) error,
 ) (archiveEnd, error) {
-	end := archiveEnd{size: 1}
-	head, headDamage, err := f.readHead(ctx) // First, so that the files hold all that it counts.
-	if err != nil {
-		return end, err
-	}
-	starts, nextStart, err := f.listFileStarts(ctx, index, maxBytes)
+	end := archiveEnd{size: 1, headSize: s.head.Size}
+	starts, nextStart, err := s.list.listFileStarts(ctx, index, maxBytes)
 	switch {
 	case err != nil:
 		return end, err
-	case len(starts) == 0 && errors.Is(headDamage, fs.ErrNotExist):
-		return end, fmt.Errorf("%s is not a Keyforge archive: it has no %s", f.Location, headFileName)
+	case len(starts) == 0 && errors.Is(s.headDamage, fs.ErrNotExist):
+		return end, fmt.Errorf("%s is not a Keyforge archive: it has no %s", s.Location, headFileName)
 	case len(starts) > 0 && starts[0] <= index:
 		end.size = starts[0]
 	}
-	files := startPrefetch(ctx, f.Location, starts)
+	files := startPrefetch(ctx, s.Location, starts)
 	defer files.closeFiles()
 	for position, fileStart := range starts {
-		if fileStart != end.size {
-			return end, newGapError(end.size, fileStart)
+		if err := s.scanUnlistedFiles(ctx, fileStart, &end, visit); err != nil {
+			return end, err
 		}
 		file, err := files.waitForFile(position)
 		if err == nil {
-			err = f.scanFile(ctx, file, &end, visit)
+			err = s.scanNextFile(ctx, file, position == len(starts)-1 && nextStart == 0, &end, visit)
 		}
-		isLast := position == len(starts)-1 && nextStart == 0
-		end.hasIncompleteFrame = errors.Is(err, errIncompleteFrame) && isLast && end.size >= head.Size
-		if err != nil && !end.hasIncompleteFrame {
+		if err != nil {
 			return end, fmt.Errorf("%s: %w", formatFileName(fileStart), err)
 		}
 	}
-	end.isComplete = nextStart == 0
-	switch {
-	case !end.isComplete && nextStart != end.size:
-		return end, newGapError(end.size, nextStart)
-	case !end.isComplete:
-		return end, nil
-	case end.size < head.Size:
-		return end, newDamageError("it is truncated: it has %d entries, and %s expects %d", end.size, headFileName, head.Size)
+	if err := s.scanUnlistedFiles(ctx, nextStart, &end, visit); err != nil || nextStart != 0 {
+		return end, err
 	}
-	return end, headDamage
+	if end.isComplete = true; end.size < s.head.Size {
+		return end, newDamageError("it is truncated: it has %d entries, and %s expects %d", end.size, s.headName,
+			s.head.Size)
+	}
+	return end, s.headDamage
+}
+
+// scanUnlistedFiles advances end up to nextStart or, if that is 0, over the last file. It opens each file by its name,
+// because a listing can be older than the files.
+func (s *archiveScan) scanUnlistedFiles(
+	ctx context.Context, nextStart uint64, end *archiveEnd, visit func(*Page) error,
+) error {
+	for (nextStart == 0 || end.size < nextStart) && end.fileStart != end.size && !end.hasIncompleteFrame {
+		name := formatFileName(end.size)
+		file, err := s.Location.openFile(ctx, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err == nil {
+			err = s.scanNextFile(ctx, file, nextStart == 0, end, visit)
+			_ = file.Close() // It was only read.
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if nextStart != 0 && end.size != nextStart {
+		return newGapError(end.size, nextStart)
+	}
+	return nil
+}
+
+// scanNextFile is scanFile, except that the last file may end with an interrupted write after the synced part.
+func (s *archiveScan) scanNextFile(
+	ctx context.Context, file io.Reader, isLast bool, end *archiveEnd, visit func(*Page) error,
+) error {
+	err := s.scanFile(ctx, file, end, visit)
+	end.hasIncompleteFrame = errors.Is(err, errIncompleteFrame) && isLast && end.size >= s.head.Size
+	if end.hasIncompleteFrame {
+		return nil
+	}
+	return err
 }
 
 func newGapError(size, nextStart uint64) error {

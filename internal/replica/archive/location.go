@@ -13,8 +13,7 @@ import (
 // Location holds the files of an archive: a Directory or a Bucket. A copy of one's files is valid in the other.
 type Location interface {
 	String() string
-	// listFiles returns the first limit files whose names follow startAfter, in byte order.
-	listFiles(ctx context.Context, startAfter string, limit int) ([]objectstore.Object, error)
+	openListing() (listFunc, error)
 	// openFile returns an error that wraps fs.ErrNotExist for an absent file. A failed read of the result is damage.
 	openFile(ctx context.Context, name string) (io.ReadCloser, error)
 	// getCheckBytes returns the size of the earlier files that one check reads again.
@@ -35,20 +34,6 @@ type Directory string
 
 func (d Directory) String() string { return string(d) }
 
-func (d Directory) listFiles(_ context.Context, startAfter string, limit int) (files []objectstore.Object, _ error) {
-	entries, err := os.ReadDir(string(d))
-	for _, entry := range entries {
-		if entry.Name() > startAfter && len(files) < limit {
-			file := objectstore.Object{Name: entry.Name()}
-			if info, err := entry.Info(); err == nil { // A temporary file may be gone.
-				file.Size = info.Size()
-			}
-			files = append(files, file)
-		}
-	}
-	return files, err
-}
-
 func (d Directory) openFile(_ context.Context, name string) (io.ReadCloser, error) {
 	file, err := os.Open(filepath.Join(string(d), name))
 	if err != nil {
@@ -62,10 +47,6 @@ func (Directory) getCheckBytes() int64 { return 256 << 20 }
 
 // Bucket is a prefix in object storage.
 type Bucket struct{ *objectstore.Bucket }
-
-func (b Bucket) listFiles(ctx context.Context, startAfter string, limit int) ([]objectstore.Object, error) {
-	return b.ListObjects(ctx, startAfter, limit)
-}
 
 // openFile downloads the whole object, so that a network error never counts as damage.
 func (b Bucket) openFile(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/md5" //nolint:gosec // S3 requires Content-MD5 for a bucket with Object Lock.
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -16,15 +15,15 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-
-	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
 const (
@@ -32,20 +31,21 @@ const (
 	MaxObjectSize = 128 << 20
 	// defaultRegion signs the requests to a server without regions. An empty region would cause a request for it.
 	defaultRegion = "us-east-1"
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 5 * time.Second
 )
 
-// ErrUnavailable is wrapped once a request has failed for Options.RetryTimeout.
+// ErrUnavailable is wrapped once a request has made no progress for Options.RetryTimeout.
 var ErrUnavailable = errors.New("the object storage is unavailable")
 
-var errObjectTooLarge = fmt.Errorf("the object has more than %d bytes", MaxObjectSize)
+var (
+	errObjectTooLarge = fmt.Errorf("the object has more than %d bytes", MaxObjectSize)
+	errUnsorted       = errors.New("the server does not list objects in the order of their names, as S3 does")
+)
 
 // Options configures Open.
 type Options struct {
 	// GetVariable is os.Getenv.
 	GetVariable func(name string) string
-	// RetryTimeout is how long a request is repeated after network and server errors. Zero repeats it without end.
+	// RetryTimeout bounds the time without progress of a request and its repetitions. Zero repeats it without end.
 	RetryTimeout time.Duration
 	Logger       *slog.Logger
 }
@@ -53,8 +53,11 @@ type Options struct {
 // Bucket is a prefix in a bucket. It is safe for concurrent use.
 type Bucket struct {
 	*settings
-	options Options
-	client  minio.Core
+	options   Options
+	client    minio.Core
+	transport *endpointTransport
+	// lacksConditionalWrites is set once the server has refused one.
+	lacksConditionalWrites atomic.Bool
 }
 
 // Object describes a stored object. Name omits the prefix.
@@ -78,52 +81,73 @@ func Open(location string, options Options) (*Bucket, error) {
 			s.region = region
 		}
 	}
+	transport := newEndpointTransport(s.endpoint)
 	client, err := minio.New(s.endpoint.Host, &minio.Options{Secure: s.endpoint.Scheme == "https", Region: s.region,
 		Creds:     credentials.NewStaticV4(s.accessKeyID, s.secretAccessKey, s.sessionToken),
-		Transport: newEndpointTransport(s.endpoint), BucketLookup: minio.BucketLookupPath, MaxRetries: 1})
+		Transport: transport, BucketLookup: minio.BucketLookupPath, MaxRetries: 1})
 	if err != nil {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %w", err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(s.endpoint.Host, ".dualstack."))
-	return &Bucket{s, options, minio.Core{Client: client}}, nil
+	return &Bucket{settings: s, options: options, client: minio.Core{Client: client}, transport: transport}, nil
 }
 
 // String returns the location.
 func (b *Bucket) String() string { return scheme + b.bucket + "/" + strings.TrimSuffix(b.prefix, "/") }
 
+// CheckPrefix fails for a prefix that some servers normalize in an object's name, but not in a listing.
+func (b *Bucket) CheckPrefix() error {
+	if absolute := "/" + strings.TrimSuffix(b.prefix, "/"); path.Clean(absolute) != absolute {
+		return fmt.Errorf(`the prefix of %s has a segment that is empty, "." or ".."; use %s%s%s`, b, scheme, b.bucket,
+			path.Clean(absolute))
+	}
+	return nil
+}
+
 // ListObjects returns the first limit names after startAfter, in byte order. A longer prefix counts as one object.
 func (b *Bucket) ListObjects(ctx context.Context, startAfter string, limit int) (objects []Object, err error) {
-	options := minio.ListObjectsOptions{Prefix: b.prefix, MaxKeys: limit}
+	err = b.repeatRequest(ctx, "list", "", func(ctx context.Context) error {
+		objects, err = b.sendListRequest(ctx, "", startAfter, limit)
+		return err
+	})
+	return objects, err
+}
+
+func (b *Bucket) sendListRequest(ctx context.Context, namePrefix, startAfter string, limit int) ([]Object, error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + namePrefix, MaxKeys: limit}
 	if startAfter != "" {
 		options.StartAfter = b.prefix + startAfter
 	}
-	err = b.repeatRequest(ctx, "list", "", func() error {
-		objects = nil
-		for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-			if object.Err != nil {
-				return object.Err
-			}
-			if name := strings.TrimPrefix(object.Key, b.prefix); name > startAfter {
-				objects = append(objects, Object{name, object.Size})
-			}
-			if len(objects) == limit {
-				break
-			}
+	var objects []Object
+	previousName := ""
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if object.Err != nil {
+			return nil, object.Err
 		}
-		return ctx.Err() // The iterator ends without an error once ctx does.
-	})
-	if err == nil && !slices.IsSortedFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) }) {
-		return nil, fmt.Errorf("%s does not list objects in the order of their names, as S3 does", b.endpoint.Host)
+		name := strings.TrimPrefix(object.Key, b.prefix)
+		if name <= startAfter {
+			continue
+		}
+		if !strings.HasSuffix(name, "/") { // The longer prefixes of each response follow its objects.
+			if name < previousName {
+				return nil, errUnsorted
+			}
+			previousName = name
+		}
+		if objects = append(objects, Object{name, object.Size}); len(objects) == limit {
+			break
+		}
 	}
-	return objects, err
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects, ctx.Err() // The iterator ends without an error once ctx does.
 }
 
 // ReadObject returns the content of an object, or an error that wraps fs.ErrNotExist.
 func (b *Bucket) ReadObject(ctx context.Context, name string) (content []byte, err error) {
-	err = b.repeatRequest(ctx, "read", name, func() error {
+	err = b.repeatRequest(ctx, "read", name, func(ctx context.Context) error {
 		body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
-			return err
+			return b.confirmAbsence(ctx, name, err)
 		}
 		defer body.Close()
 		buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), MaxObjectSize)+bytes.MinRead))
@@ -138,78 +162,56 @@ func (b *Bucket) ReadObject(ctx context.Context, name string) (content []byte, e
 	return content, err
 }
 
+// confirmAbsence replaces readErr by fs.ErrNotExist if the listing lacks the object too. A gateway can answer NoSuchKey
+// for an object that exists, and S3 answers AccessDenied for an absent one unless the caller may list the whole bucket.
+func (b *Bucket) confirmAbsence(ctx context.Context, name string, readErr error) error {
+	if code := minio.ToErrorResponse(readErr).Code; code != minio.NoSuchKey && code != minio.AccessDenied {
+		return readErr
+	}
+	objects, err := b.sendListRequest(ctx, name, "", 1)
+	switch {
+	case err != nil:
+		return err
+	case len(objects) > 0 && objects[0].Name == name:
+		return readErr
+	}
+	return fs.ErrNotExist
+}
+
 // WriteObject creates or replaces an object. It is durable once the call returns.
 func (b *Bucket) WriteObject(ctx context.Context, name string, content []byte) error {
 	return b.putObject(ctx, name, content, minio.PutObjectOptions{})
 }
 
-// CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. A server
-// without conditional writes replaces it instead.
+// CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. Without
+// conditional writes on the server, it can replace an object that another process creates during the call.
 func (b *Bucket) CreateObject(ctx context.Context, name string, content []byte) error {
-	var options minio.PutObjectOptions
-	options.SetMatchETagExcept("*")
-	err := b.putObject(ctx, name, content, options)
-	if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
-		if stored, readErr := b.ReadObject(ctx, name); readErr != nil || bytes.Equal(stored, content) {
-			return readErr
+	if !b.lacksConditionalWrites.Load() {
+		var options minio.PutObjectOptions
+		options.SetMatchETagExcept("*")
+		err := b.putObject(ctx, name, content, options)
+		if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusNotImplemented {
+			b.lacksConditionalWrites.Store(true)
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
 		}
 	}
-	return err
+	stored, err := b.ReadObject(ctx, name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && b.lacksConditionalWrites.Load():
+		return b.WriteObject(ctx, name, content)
+	case err != nil || bytes.Equal(stored, content): // The response to an earlier attempt may have been lost.
+		return err
+	}
+	return fmt.Errorf("write %s/%s: %w", b, name, fs.ErrExist)
 }
 
 func (b *Bucket) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
 	md5Hash, sha256Hash := md5.Sum(content), sha256.Sum256(content) //nolint:gosec // See the import.
 	options.DisableContentSha256 = true                             // This only disables the chunked signature.
-	return b.repeatRequest(ctx, "write", name, func() error {
+	return b.repeatRequest(ctx, "write", name, func(ctx context.Context) error {
 		_, err := b.client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)),
 			base64.StdEncoding.EncodeToString(md5Hash[:]), hex.EncodeToString(sha256Hash[:]), options)
 		return err
 	})
-}
-
-// repeatRequest calls send until it succeeds or fails permanently.
-func (b *Bucket) repeatRequest(ctx context.Context, verb, name string, send func() error) error {
-	var firstFailureTime time.Time
-	for delay := minRetryDelay; ; delay = eventloop.ComputeBackoff(delay, minRetryDelay, maxRetryDelay) {
-		err := send()
-		if err == nil {
-			return nil
-		}
-		isTemporary, err := classifyError(err)
-		err = fmt.Errorf("%s %s%s/%s%s at %s: %w", verb, scheme, b.bucket, b.prefix, name, b.endpoint.Host, err)
-		if !isTemporary || ctx.Err() != nil {
-			return err
-		}
-		if firstFailureTime.IsZero() {
-			firstFailureTime = time.Now()
-			b.options.Logger.Warn("a request to the object storage has failed; retrying", "error", err)
-		}
-		if timeout := b.options.RetryTimeout; timeout > 0 && time.Since(firstFailureTime)+delay > timeout {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		if !eventloop.SleepUnlessDone(ctx, delay) {
-			return errors.Join(err, ctx.Err())
-		}
-	}
-}
-
-// classifyError reports whether a repetition may succeed, and maps the errors about an object to those of package fs.
-func classifyError(err error) (isTemporary bool, _ error) {
-	response, isResponse := errors.AsType[minio.ErrorResponse](err)
-	_, isForeignHost := errors.AsType[*foreignHostError](err)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	switch {
-	case !isResponse:
-		return !isForeignHost && !isUntrusted && !errors.Is(err, errObjectTooLarge) &&
-			!errors.Is(err, http.ErrSchemeMismatch), err
-	case response.Code == minio.NoSuchKey:
-		return false, fs.ErrNotExist
-	case response.StatusCode == http.StatusPreconditionFailed:
-		return false, fs.ErrExist
-	}
-	isTemporary = response.StatusCode >= http.StatusInternalServerError &&
-		response.StatusCode != http.StatusNotImplemented || response.StatusCode == http.StatusTooManyRequests ||
-		response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" ||
-		response.Code == "ConditionalRequestConflict"
-	return isTemporary, fmt.Errorf("status %d, %s: %w", response.StatusCode, response.Code, err)
 }

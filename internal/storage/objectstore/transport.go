@@ -1,16 +1,12 @@
 package objectstore
 
 import (
-	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"time"
 )
-
-// idleTimeout ends a request whose connection transfers no byte for that long.
-const idleTimeout = 20 * time.Second
 
 // endpointTransport sends requests only to one endpoint, and uses no proxy. The library replaces some of Amazon's
 // host names by others.
@@ -20,15 +16,9 @@ type endpointTransport struct {
 }
 
 func newEndpointTransport(endpoint *url.URL) *endpointTransport {
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := (&net.Dialer{Timeout: idleTimeout}).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return idleTimeoutConnection{connection}, nil
-	}
-	return &endpointTransport{endpoint, &http.Transport{DialContext: dial, DisableCompression: true,
-		MaxIdleConnsPerHost: 32, IdleConnTimeout: idleTimeout / 2}}
+	return &endpointTransport{endpoint, &http.Transport{DialContext: (&net.Dialer{Timeout: minIdleTimeout}).DialContext,
+		TLSHandshakeTimeout: minIdleTimeout, DisableCompression: true, MaxIdleConnsPerHost: 32,
+		IdleConnTimeout: minIdleTimeout / 2}}
 }
 
 // foreignHostError is a request that endpointTransport has refused.
@@ -40,29 +30,36 @@ func (e *foreignHostError) Error() string {
 
 // RoundTrip implements http.RoundTripper.
 func (t *endpointTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Hostname() == t.endpoint.Hostname() {
-		return t.inner.RoundTrip(request)
+	if request.URL.Hostname() != t.endpoint.Hostname() {
+		if request.Body != nil {
+			_ = request.Body.Close() // It is in memory.
+		}
+		return nil, &foreignHostError{request.URL.Hostname(), t.endpoint.Hostname()}
 	}
-	if request.Body != nil {
-		_ = request.Body.Close() // It is in memory.
+	reportProgress := request.Context().Value(progressKey{}).(func())
+	if request.ContentLength > 0 {
+		request = request.Clone(request.Context())
+		request.Body = progressReader{request.Body, reportProgress}
 	}
-	return nil, &foreignHostError{request.URL.Hostname(), t.endpoint.Hostname()}
+	response, err := t.inner.RoundTrip(request)
+	if err == nil {
+		response.Body = progressReader{response.Body, reportProgress}
+	}
+	return response, err
 }
 
-// idleTimeoutConnection extends the deadline of both directions at each call, so an upload keeps the wait for its
-// response alive.
-type idleTimeoutConnection struct{ net.Conn }
+// progressKey is the context key of the function that each request calls when it has transferred bytes.
+type progressKey struct{}
 
-func (c idleTimeoutConnection) Read(buffer []byte) (int, error) {
-	if err := c.SetDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(buffer)
+type progressReader struct {
+	io.ReadCloser
+	reportProgress func()
 }
 
-func (c idleTimeoutConnection) Write(buffer []byte) (int, error) {
-	if err := c.SetDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer)
+	if count > 0 {
+		r.reportProgress()
 	}
-	return c.Conn.Write(buffer)
+	return count, err
 }

@@ -21,9 +21,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
 
-// bucketPollInterval limits a following archive to 17,280 objects a day. The witnesses hold the entries in between.
-const bucketPollInterval = 5 * time.Second
-
 var errNoArchiveKey = errors.New("--encrypt needs protocol version 6; finish the upgrade first")
 
 type backupFlags struct {
@@ -107,9 +104,7 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 		telemetry.IgnoreBrokenPipes()
 		timeout = 0
 	}
-	if objectstore.IsURL(flags.output) {
-		options.PollInterval = bucketPollInterval
-	}
+	options.IsBucket = objectstore.IsURL(flags.output)
 	files := archive.Files{Genesis: c.genesis, KeepsPlaintext: !flags.encrypt}
 	if files.Location, err = archive.OpenLocation(flags.output, newStorageOptions(timeout, c.stderr)); err != nil {
 		return command.WithExitStatus(command.ExitUsage, err)

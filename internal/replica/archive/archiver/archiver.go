@@ -32,6 +32,10 @@ const (
 	// listRecordInterval separates the records of a following archive for which only a few prune lists wait.
 	listRecordInterval = time.Hour
 	submitTimeout      = 5 * time.Second
+	// The pages for a bucket start at minUploadBytes, and grow while an upload takes less than targetUploadDuration.
+	// That is far below the time for which a relay may hide an upload's progress.
+	minUploadBytes       = 256 << 10
+	targetUploadDuration = 2 * time.Second
 )
 
 // Options configures an Archiver.
@@ -41,8 +45,9 @@ type Options struct {
 	Archive  *archive.Archive
 	// Secret is the result of FetchSecret, or nil. A page of a replica that reports another one is refused.
 	Secret *protocol.Secret
-	// PollInterval replaces the pause after a page that leaves a following archive current, unless it is zero.
-	PollInterval time.Duration
+	// IsBucket makes a following archive wait protocol.ArchivePollInterval for each page, which becomes an object, and
+	// adapts the size of pages to the speed of their uploads.
+	IsBucket bool
 	// CheckStorage fails unless the stored pages hold the entries of view. See archive.Files.CheckPages.
 	// Only RecordArchive and FollowLedger call it.
 	CheckStorage func(ctx context.Context, view *ledger.View) error
@@ -66,10 +71,14 @@ type Archiver struct {
 
 // New returns an archiver that has not called a replica yet.
 func New(options Options) *Archiver {
-	return &Archiver{options: options, fetcher: fetcher{replicas: options.Replicas, archive: options.Archive,
+	a := &Archiver{options: options, fetcher: fetcher{replicas: options.Replicas, archive: options.Archive,
 		clusterID: options.Genesis.ClusterID, logger: options.Logger, linkIndex: -1, pageTimeout: minPageTimeout,
 		secrets: secretReports{expected: options.Secret}, pageBytes: archive.MaxPageSize, timedOutLinks: make(map[int]bool),
-		failures: make([]linkFailure, options.Replicas.GetLinkCount())}}
+		failures: make([]linkFailure, options.Replicas.GetLinkCount()), uploadBytes: archive.MaxPageSize}}
+	if options.IsBucket {
+		a.fetcher.uploadBytes = minUploadBytes
+	}
+	return a
 }
 
 func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
@@ -78,7 +87,12 @@ func (a *Archiver) copyPage(ctx context.Context) (*servedPage, error) {
 		return nil, err
 	}
 	a.requiredSize = max(a.requiredSize, page.RequiredSize)
-	return page, a.options.Archive.AppendPage(page.VerifiedPage)
+	startTime := time.Now()
+	err = a.options.Archive.AppendPage(page.VerifiedPage)
+	if a.options.IsBucket {
+		a.fetcher.adaptToUpload(time.Since(startTime), page)
+	}
+	return page, err
 }
 
 // CatchUp copies every entry that was committed before the call. If another backup is recorded meanwhile, it copies
@@ -219,8 +233,12 @@ func (a *Archiver) advanceArchive(ctx context.Context) error {
 		return nil
 	}
 	page, err := a.copyPage(ctx)
-	if err == nil && page.GetEnd() == page.Checkpoint.Size {
-		eventloop.SleepUnlessDone(ctx, cmp.Or(a.options.PollInterval, pollInterval))
+	switch {
+	case err != nil || page.GetEnd() != page.Checkpoint.Size:
+	case a.options.IsBucket:
+		a.fetcher.reportSizeAndSleep(ctx, protocol.ArchivePollInterval)
+	default:
+		eventloop.SleepUnlessDone(ctx, pollInterval)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -60,6 +61,8 @@ type fetcher struct {
 	pageTimeout time.Duration
 	// pageBytes follows the link's speed.
 	pageBytes uint32
+	// uploadBytes limits pageBytes to what the storage accepts in time.
+	uploadBytes uint32
 	// timedOutLinks holds the links that have exceeded pageTimeout since it last doubled, and have not answered since.
 	timedOutLinks map[int]bool
 	// lastFailure is the most recent error since the last page.
@@ -183,6 +186,36 @@ func (f *fetcher) adaptToTimeout() {
 	}
 }
 
+// adaptToUpload follows the duration of storing page. Only a page that was limited by its size shows a fast link.
+func (f *fetcher) adaptToUpload(duration time.Duration, page *servedPage) {
+	switch {
+	case duration > 2*targetUploadDuration:
+		f.uploadBytes = max(f.uploadBytes/2, minUploadBytes)
+	case duration < targetUploadDuration && page.GetEnd() < page.Checkpoint.Size:
+		f.uploadBytes = min(2*f.uploadBytes, archive.MaxPageSize)
+	}
+}
+
+// reportSizeAndSleep tells every replica the archive's size, and returns after duration. A replica learns that size
+// only from a request, and its next turn is several pauses away.
+func (f *fetcher) reportSizeAndSleep(ctx context.Context, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	var reports sync.WaitGroup
+	for linkIndex := range f.failures {
+		request := f.newRequest(1)
+		reports.Go(func() { _, _ = f.replicas.ReadArchivePage(ctx, linkIndex, request) }) // requestPage logs failures.
+	}
+	<-ctx.Done()
+	reports.Wait()
+}
+
+func (f *fetcher) newRequest(maxPageBytes uint32) *keyforgev1.ReadArchivePageRequest {
+	pinned := f.archive.GetCheckpoint()
+	return &keyforgev1.ReadArchivePageRequest{Follow: f.isFollowing, MaxPageBytes: maxPageBytes,
+		Pin: &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:], Certified: true}}
+}
+
 // selectLink advances to the next link without a penalty, and reports whether there is one.
 func (f *fetcher) selectLink() bool {
 	for range f.failures {
@@ -222,10 +255,7 @@ func (f *fetcher) handleFailureOfAllLinks(ctx context.Context) error {
 func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.pageTimeout)
 	defer cancel()
-	pinned := f.archive.GetCheckpoint()
-	response, err := f.replicas.ReadArchivePage(ctx, f.linkIndex, &keyforgev1.ReadArchivePageRequest{
-		Pin: &keyforgev1.Pin{Size: pinned.Size, Root: pinned.Root[:], Certified: true}, Follow: f.isFollowing,
-		MaxPageBytes: f.pageBytes})
+	response, err := f.replicas.ReadArchivePage(ctx, f.linkIndex, f.newRequest(min(f.pageBytes, f.uploadBytes)))
 	if err != nil {
 		return nil, err
 	}

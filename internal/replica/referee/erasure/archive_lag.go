@@ -9,11 +9,12 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 // maxArchiveLag is the age of an unarchived entry from which the status has a problem. It is also the lifetime of a
 // report, because an archive that has stopped reporting may be damaged or destroyed.
-const maxArchiveLag = 30 * time.Second
+const maxArchiveLag = 6 * protocol.ArchivePollInterval
 
 // ArchiveReport says that the following archive of the caller with Key has synced the first Size entries.
 type ArchiveReport struct {
