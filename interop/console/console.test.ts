@@ -172,13 +172,18 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
     await page.waitForURL(/audit\?key=/);
     const rows = getSection('Authorizations').locator('tbody tr');
     assert.equal(await rows.count(), 2);
-    assert.match(await rows.first().innerText(), new RegExp(`UTC\\s+signing request\\s+${LONG_NAME}\\s+${spendingKey.slice(0, 12)}.*${requestId}`, 's'));
+    assert.match(await rows.last().innerText(), new RegExp(`UTC\\s+signing request\\s+${LONG_NAME}\\s+${spendingKey.slice(0, 12)}.*${requestId}`, 's'));
     await rows.last().getByRole('link', { name: LONG_NAME }).click();
     await page.waitForURL(/audit\?tenant=/);
-    assert.deepEqual(await rows.locator('[data-label=Kind]').allInnerTexts(), ['enrollment', 'signing request', 'export request']);
+    assert.deepEqual(await rows.locator('[data-label=Kind]').allInnerTexts(), ['export request', 'signing request', 'enrollment']);
     assert.ok(!(await page.content()).includes(VAULT_ID));
     await saveScreenshot('audit');
-    await searchByKeyboard(requestId, /audit\?.*start=/);
+    await searchByKeyboard(requestId, /audit\?.*end=/);
+    await searchByKeyboard(requestId.replace(/(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-'), /audit\?.*end=/);
+    assert.ok((await rows.first().innerText()).includes(requestId));
+    await searchByKeyboard(spendingKey, /audit\?tenant=/);
+    await searchByKeyboard(runKeyforge('tenant', 'key', 'address', VAULT_ID, '--chain', 'bitcoin-taproot', '--path', 'm/0/1').trim(), /\/search\?/);
+    assert.match(await getSection('Results').innerText(), /has derived from a vault/);
   });
 
   test('a pending enrollment and a closing vault show their deadlines', async () => {
@@ -252,6 +257,12 @@ describe('the console in a browser', { timeout: 300_000 }, () => {
         assert.equal(await page.evaluate('document.documentElement.scrollWidth'), width, path);
       }
     }
+  });
+
+  test('without a quorum of witnesses the page names the leader, and says that nothing can sign', async () => {
+    await reloadUntilCount(getHealth('Too few witnesses: nothing can sign'), 1);
+    assert.match(await getSection('No quorum').innerText(), /referee-\d leads, but fewer than \d+ witnesses are healthy. No key can sign/);
+    await saveScreenshot('no-witnesses');
   });
 
   test('without a quorum the page says so, and shows no availability', async () => {

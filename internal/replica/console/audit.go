@@ -19,7 +19,7 @@ import (
 const (
 	eventPageSize = 100
 	// maxAuditQueryCount bounds the queries of one page load, each of which may find nothing.
-	maxAuditQueryCount = 16
+	maxAuditQueryCount = 64
 )
 
 var (
@@ -97,10 +97,37 @@ func (s *snapshot) parseAuditFilter(query url.Values) (filter *auditlog.Filter, 
 		publicKey), err
 }
 
-// buildAuditPage lists events in ledger order. Its other parameters are period and start.
+// listLatestEvents returns a page of the events before endIndex, newest first, and the endIndex of the next page, or 0.
+// The ledger lists only forward, so each query covers the preceding span, which adapts to the density of the events.
+func (s *snapshot) listLatestEvents(
+	filter *auditlog.Filter, endIndex uint64,
+) (page []*auditlog.Event, _ uint64, _ error) {
+	span := uint64(eventPageSize)
+	for count := 0; count < maxAuditQueryCount && endIndex > 0 && len(page) < eventPageSize; count++ {
+		startIndex := endIndex - min(span, endIndex)
+		events, nextIndex, err := s.ListAuditEvents(filter, startIndex, eventPageSize)
+		if err != nil {
+			return nil, 0, err
+		} else if nextIndex < endIndex {
+			span = max((endIndex-startIndex)/2, 1)
+			continue
+		}
+		for _, event := range slices.Backward(events) {
+			if len(page) == eventPageSize {
+				return page, event.LedgerIndex + 1, nil
+			} else if event.LedgerIndex < endIndex {
+				page = append(page, event)
+			}
+		}
+		endIndex, span = startIndex, 2*(endIndex-startIndex)
+	}
+	return page, endIndex, nil
+}
+
+// buildAuditPage lists events, newest first. Its other parameters are period and end, which is a ledger size.
 func buildAuditPage(s *snapshot, query url.Values) (page, error) {
 	filter, title, err := s.parseAuditFilter(query)
-	nextIndex, indexErr := parseLedgerIndex(cmp.Or(query.Get("start"), "0"))
+	endIndex, indexErr := parseLedgerIndex(cmp.Or(query.Get("end"), fmt.Sprint(s.Size)))
 	if err := cmp.Or(err, indexErr); err != nil {
 		return page{}, err
 	}
@@ -112,24 +139,22 @@ func buildAuditPage(s *snapshot, query url.Values) (page, error) {
 	if period > 0 {
 		filter.Since = s.Time.Add(-period)
 	}
+	events, endIndex, err := s.listLatestEvents(filter, min(endIndex, s.Size))
+	if err != nil {
+		return page{}, err
+	}
 	t := newTable(6, "Ledger index", "Time", "Kind", "Tenant", "Authorized by", "Details")
-	for count := 0; count < maxAuditQueryCount && nextIndex < s.Size && len(t.rows) < eventPageSize; count++ {
-		var events []*auditlog.Event
-		if events, nextIndex, err = s.ListAuditEvents(filter, nextIndex, eventPageSize-len(t.rows)); err != nil {
-			return page{}, err
-		}
-		for _, event := range events {
-			t.addRow(event.LedgerIndex, g.Textf("%d", event.LedgerIndex), g.Text(formatTime(event.Time)),
-				g.Text(formatEventKind(event.Kind)), g.If(event.Tenant != "", buildTenantLink(event.Tenant)),
-				buildShortID(event.AuthorizedBy), h.Div(h.Class("wide"), buildEventDetails(event)))
-		}
+	for _, event := range events {
+		t.addRow(event.LedgerIndex, g.Textf("%d", event.LedgerIndex), g.Text(formatTime(event.Time)),
+			g.Text(formatEventKind(event.Kind)), g.If(event.Tenant != "", buildTenantLink(event.Tenant)),
+			buildShortID(event.AuthorizedBy), h.Div(h.Class("wide"), buildEventDetails(event)))
 	}
 	footer := g.Textf("End of the list, with %s on this page.", formatCount(len(t.rows), "record"))
-	if nextIndex < s.Size {
-		query.Set("start", fmt.Sprint(nextIndex))
+	if endIndex > 0 {
+		query.Set("end", fmt.Sprint(endIndex))
 		footer = buildLink("audit?"+query.Encode(), "Next page")
 	}
-	query.Del("start")
+	query.Del("end")
 	tabs := buildTabs("Period", auditPeriodNames, periodName, func(name string) string {
 		query.Set("period", name)
 		return "audit?" + query.Encode()

@@ -70,8 +70,8 @@ func TestPagesOfAuthorizationsHoldEachOnceAndReportARestore(t *testing.T) {
 			Authorization: ledgertest.SignAuthorization(m.Genesis.ClusterID, credential, authorization)})
 	}
 	m.CommitAction(ledgertest.NewRecovery(m.GetView(), 5, true))
-	first := m.requirePage(t, formatTenantURL(ledgertest.Tenant), ">enrollment<")
-	second := m.requirePage(t, nextPagePattern.FindStringSubmatch(first)[1], "restored from a backup", "End of the list")
+	first := m.requirePage(t, formatTenantURL(ledgertest.Tenant), "restored from a backup")
+	second := m.requirePage(t, nextPagePattern.FindStringSubmatch(first)[1], ">enrollment<", "End of the list")
 	if count := strings.Count(first+second, ">signing request<"); count != eventPageSize+1 {
 		t.Errorf("%d signatures are listed, expected %d", count, eventPageSize+1)
 	}

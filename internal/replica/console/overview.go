@@ -89,7 +89,9 @@ func (s *snapshot) buildMargins() (g.Node, error) {
 				fmt.Sprintf("%s at margin %d or less", formatCount(keyCount, "key"), margin)))
 		}
 	}
-	if len(links) == 0 {
+	if len(links) == 0 && len(scan.Keys) > 0 {
+		links = g.Group{g.Text("Every holder can sign, but these keys have a holder that is leaving the pool.")}
+	} else if len(links) == 0 {
 		links = g.Group{g.Text("No key lacks a holder.")}
 	}
 	table, err := scan.buildKeyTable(scan.Keys)

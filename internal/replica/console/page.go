@@ -105,9 +105,15 @@ func (s *snapshot) buildQuorumWarning() g.Node {
 	if last, err := s.GetRecord(s.Size - 1); err == nil && s.Size > 1 {
 		age = fmt.Sprintf("Its copy of the ledger ends at %s, and may lack later records.", formatTime(last.Time.ToTime()))
 	}
-	return buildSection("No quorum", h.Class("critical"), h.P(g.Textf(
-		"This replica reaches no leader with a quorum, so it cannot tell which operators are online or which keys can "+
-			"sign. %s", age)))
+	const uncertainty = ", so it cannot tell which operators are online or which keys can sign."
+	cause := "This replica reaches no leader with a quorum" + uncertainty
+	if leader := s.Status.GetLeader(); s.lacksWitnesses() {
+		cause = fmt.Sprintf("%s leads, but fewer than %d witnesses are healthy. No key can sign, and this replica cannot "+
+			"confirm its ledger, until they return.", leader, s.Status.GetRequiredWitnessCount())
+	} else if leader != "" {
+		cause = fmt.Sprintf("This replica takes %s for the leader, but no quorum confirms its ledger%s", leader, uncertainty)
+	}
+	return buildSection("No quorum", h.Class("critical"), h.P(g.Textf("%s %s", cause, age)))
 }
 
 func (s *snapshot) buildProblems() g.Node {

@@ -2,8 +2,10 @@ package console
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -48,16 +51,51 @@ func buildSearchPage(s *snapshot, query url.Values) (page, error) {
 		return page{redirectURL: matches[0].url}, nil
 	case len(matches) == 0 && len(operators) == 1:
 		return page{redirectURL: formatOperatorURL(operators[0].Name)}, nil
+	case len(matches) == 0 && len(operators) == 0 && isAddress(input):
+		return newPage(title, buildSection("Results", h.P(g.Text("This is no vault's own address. It may still be one that "+
+			"a tenant has derived from a vault, which the console cannot tell. Ask the tenant for the "+
+			"vault's public key.")))), nil
 	case len(matches) == 0 && len(operators) == 0:
-		return newPage(title, buildSection("Results", h.P(g.Textf("Nothing matches. Enter a deposit address; at least %d "+
-			"digits of a public key, session ID or request ID; the ledger index of a key, verdict or authorization; a "+
-			"tenant's name; or a part of the name of an operator or failure domain. The console knows no vault IDs: a "+
-			"tenant gets a vault's public key with `keyforge key get`.", minPrefixLength)))), nil
+		return newPage(title, buildSection("Results", h.P(g.Textf("Nothing matches. Enter a vault's own address; at "+
+			"least %d digits of a public key, current spending or recovery key, session ID or request ID; the ledger index "+
+			"of a key, verdict or authorization; a tenant's name; or a part of the name of an operator or failure domain. "+
+			"The console knows no vault IDs: a tenant gets a vault's public key with `keyforge key get`.",
+			minPrefixLength)))), nil
 	default:
 		links := g.Map(matches, func(m match) g.Node { return h.P(buildLink(m.url, m.description)) })
 		return newPage(title, g.If(len(matches) > 0, buildSection("Records", links)),
 			g.If(len(operators) > 0, s.buildOperatorTable(operators))), nil
 	}
+}
+
+func isAddress(text string) bool {
+	_, _, err := address.ParseAddress(text)
+	return err == nil
+}
+
+// findKeyTenants returns the tenants whose active or pending spending key, or whose recovery key, starts with prefix.
+func (s *snapshot) findKeyTenants(prefix string) (tenants []string, _ error) {
+	for _, tenant := range slices.Sorted(maps.Keys(s.listTenantAccess())) {
+		enrollment, err := s.GetEnrollment(tenant)
+		if err != nil {
+			return nil, err
+		}
+		keys := []protocol.SpendingKey{enrollment.PendingRecoveryKey}
+		for _, credential := range []*state.SpendingCredential{enrollment.Active, enrollment.Pending} {
+			if credential != nil {
+				keys = append(keys, credential.Key)
+			}
+		}
+		if enrollment.Chain != nil {
+			keys = append(keys, enrollment.Chain.Root.RecoveryKey)
+		}
+		if slices.ContainsFunc(keys, func(key protocol.SpendingKey) bool {
+			return hasIDPrefix(hex.EncodeToString(key), prefix)
+		}) {
+			tenants = append(tenants, tenant)
+		}
+	}
+	return tenants, nil
 }
 
 func hasIDPrefix(id, prefix string) bool {
@@ -71,7 +109,7 @@ func (s *snapshot) findMatches(input string) (matches []match, err error) {
 			matches, err = append(matches, found), cmp.Or(err, findErr)
 		}
 	}
-	prefix := strings.TrimPrefix(strings.ToLower(input), "0x")
+	prefix := strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(input), "0x"), "-", "") // A request ID may be a UUID.
 	if s.Registry.HasTenant(input) {
 		addMatch(match{formatTenantURL(input), "Tenant " + input}, nil)
 	}
@@ -87,8 +125,12 @@ func (s *snapshot) findMatches(input string) (matches []match, err error) {
 	}
 	if len(prefix) >= minPrefixLength {
 		found, searchErr := s.SearchPrefix(prefix, maxMatchCount)
-		if searchErr != nil {
-			return nil, searchErr
+		tenants, tenantErr := s.findKeyTenants(prefix)
+		if err := cmp.Or(searchErr, tenantErr); err != nil {
+			return nil, err
+		}
+		for _, tenant := range tenants {
+			addMatch(match{formatTenantURL(tenant), "Tenant " + tenant}, nil)
 		}
 		for _, vault := range found.Vaults {
 			addMatch(newVaultMatch(vault, nil))
@@ -128,7 +170,7 @@ func (s *snapshot) findEntry(index uint64) (match, error) {
 		return match{formatKeyURL(index), description}, nil
 	}
 	if event := auditlog.NewEvent(index, entry.Time, entry.Body); event != nil && event.Tenant != "" {
-		return match{fmt.Sprint(formatTenantURL(event.Tenant), "&start=", index), description}, nil
+		return match{fmt.Sprint(formatTenantURL(event.Tenant), "&end=", index+1), description}, nil
 	}
 	return match{}, ledger.ErrNotFound
 }

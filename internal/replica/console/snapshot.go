@@ -53,6 +53,8 @@ func (s *snapshot) getHealth() health {
 	}
 	hasCoordinator := statustext.HasCoordinator(s.Status)
 	switch {
+	case s.lacksWitnesses() && unusableCount == 0:
+		return health{"Too few witnesses: nothing can sign; cannot issue keys", "critical"}
 	case !s.IsCurrent:
 		return health{"No quorum", "critical"}
 	case !hasCoordinator && !s.Status.GetReady():
@@ -79,6 +81,12 @@ func (s *snapshot) getHealth() health {
 		return health{"Counting keys", "caution"}
 	}
 	return health{"Ready", "online"}
+}
+
+// lacksWitnesses reports whether the referee has a leader, and too few healthy witnesses to record anything.
+func (s *snapshot) lacksWitnesses() bool {
+	return s.Status.GetLeader() != "" &&
+		statustext.SummarizeWitnesses(s.Status).HealthyCount < int(s.Status.GetRequiredWitnessCount())
 }
 
 func (s *snapshot) countRecentEjections() (count int) {

@@ -21,6 +21,9 @@ func (n *Node) CheckReadiness() error {
 	if n.restoration.isPending {
 		return refusal.ErrRecoveryPending
 	}
+	if rollback := n.witnessCondition.Load().Rollback; rollback != nil {
+		return rollback
+	}
 	if cause := n.replica.GetHealth(getReplicaID(n.config.ReplicaIndex)).DescribeCause(); cause != "" {
 		return fmt.Errorf("the replica is impaired: %s", cause)
 	}

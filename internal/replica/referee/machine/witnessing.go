@@ -20,6 +20,8 @@ type CheckpointRelayed struct{ segment.Boundary }
 type WitnessCondition struct {
 	// ReadRefusal is set while the witnesses may hold entries or a term that the replica's Raft quorum lacks.
 	ReadRefusal *refusal.Error
+	// Rollback is set while the witnesses report such entries.
+	Rollback *refusal.Error
 	// Shortage is set while too few witnesses store segments.
 	Shortage *refusal.Error
 	// WriteRefusal is set once entries have been unwitnessed for too long. Requests that only add load receive it.

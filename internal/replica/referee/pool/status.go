@@ -23,6 +23,17 @@ func (p *monitor) addStatus(replica *status.Replica) {
 			"%s offline, by failure domain: %s", protocol.FormatCount(offlineCount, "operator is", "operators are"),
 			protocol.FormatNames(domains))
 	}
+	var names []string
+	for _, operator := range p.registry.Operators {
+		if operator.Status == state.StatusRetiring && operator.IsUnavailable() {
+			names = append(names, operator.Name)
+		}
+	}
+	if len(names) > 0 {
+		replica.AddProblem(status.Notice, "ask their owners to keep them running until they are retired; their keys have "+
+			"fewer signers", "%s offline: %s",
+			protocol.FormatCount(len(names), "retiring operator is", "retiring operators are"), protocol.FormatNames(names))
+	}
 }
 
 // addLinkProblem names the operators that the leader lacks and that the other replicas do not find absent. Faulty

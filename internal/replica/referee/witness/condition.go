@@ -78,7 +78,8 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 		return machine.WitnessCondition{ReadRefusal: errNoWitness}
 	}
 	condition.LeaseExpiry = w.computeLeaseExpiry(sets)
-	condition.Shortage = cmp.Or(w.checkRollback(sets[0]), w.checkQuorum(sets[0]), w.checkAnchors(sets))
+	condition.Rollback = w.checkRollback(sets[0])
+	condition.Shortage = cmp.Or(condition.Rollback, w.checkQuorum(sets[0]), w.checkAnchors(sets))
 	switch {
 	case w.isFenced(sets):
 		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}
@@ -131,6 +132,8 @@ func (w *writer) addStatus(report *status.Replica) {
 		report.AddProblem(status.Blocking, "", "%v", condition.ReadRefusal)
 	case w.Now() >= condition.LeaseExpiry:
 		report.AddProblem(status.Blocking, "", "%v", condition.CheckLease(w.Now()))
+	case report.Witnessing.CountHealthy() < report.Witnessing.Quorum.AcknowledgementCount: // Nothing can be certified.
+		report.AddProblem(status.Blocking, "", "%v", condition.Shortage)
 	case condition.WriteRefusal != nil && w.proposer != nil: // Package sessions reports it.
 	case condition.Shortage != nil:
 		report.AddProblem(status.Degraded, "", "%v", condition.Shortage)

@@ -60,3 +60,27 @@ func TestFollowingArchiveCoversWithoutARecord(t *testing.T) {
 	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, c.Leader.GetView().Size)
 	requireProblem(c, problem, false)
 }
+
+func TestStatusIsNeverReadyWithTooFewWitnesses(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	c.CreateKeys(c.Leader, 1)
+	for _, operator := range c.Genesis.Operators[:2] {
+		c.WitnessDisks[operator.Name].FailAfter(0)
+	}
+	c.StartCreate(c.Leader, "unwitnessed")
+	shortageCount := 0
+	for range 200 {
+		c.Loop.Advance(100 * time.Millisecond)
+		if report := c.Leader.GetStatus(); report.Witnessing.CountHealthy() < report.Witnessing.Quorum.AcknowledgementCount {
+			if shortageCount++; report.IsReady() {
+				t.Fatalf("the status is ready with %d healthy witnesses", report.Witnessing.CountHealthy())
+			}
+		}
+	}
+	if shortageCount == 0 {
+		t.Fatal("the witnesses have not failed")
+	}
+	c.RestartOperator(0)
+	c.RestartOperator(1)
+	c.WaitUntil("the status is ready", time.Minute, func() bool { return c.Leader.GetStatus().IsReady() })
+}

@@ -29,7 +29,11 @@ func TestRolledBackReplicasSendNoSegmentAndNameTheCause(t *testing.T) {
 		t.Fatalf("the refusal is %q and the problems are %s, expected each to name the rollback once", refused.Error(),
 			problems)
 	}
+	if err := f.Leader.CheckReadiness(); err == nil || !strings.Contains(err.Error(), "rolled back") {
+		t.Errorf("the readiness check returns %v, expected the rollback", err)
+	}
 	f.Intercept = nil
 	f.requireCertification(f.Replicas...)
+	f.RequireSuccess(f.Leader.CheckReadiness())
 	f.RequireSuccess(f.certifySize(f.Leader, size))
 }
