@@ -14,6 +14,7 @@ Models that ran a cluster as its administrators would.
 | A retiring operator that died was in no problem | The count of offline operators covers only those that can be drawn | A problem of its own names it |
 | "No key lacks a holder" stood above keys with 30 | The sentence counted usable holders, and the table also live ones | The sentence describes the table |
 | Search found no UUID and no spending key, and "Nothing matches" denied a derived address | They were not implemented | It finds a UUID, and a tenant's current keys. An unknown address is reported as possibly derived, which only the tenant can check |
+| An administrator who is also a tenant saw the IDs of its closing vaults, although the console promises to show none | It printed every problem of the caller's status | It omits that problem. Another one counts the closing vaults |
 | The newest authorizations were on the last page | The ledger lists only forward | Pages go backward, in spans that adapt to the density of the events |
 
 `/readyz` still succeeds during a mere shortage of witnesses. Replicas start before operators, and every replica would otherwise alert for a fault of others.

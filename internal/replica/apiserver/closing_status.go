@@ -9,6 +9,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
+	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
 
 // maxNamedClosingCount bounds the vaults that one status reads.
@@ -35,5 +36,5 @@ func addClosingProblem(ctx context.Context, replica *status.Replica, view *ledge
 	}
 	replica.AddRecordedProblem(replica.ClosingStartTimes[tenant], status.Notice,
 		"`keyforge signature list --vault-changes` shows who asked for each closing, and `keyforge key reopen` cancels it",
-		"your closing vaults: %s", description)
+		statustext.OwnClosingsPrefix+"%s", description)
 }

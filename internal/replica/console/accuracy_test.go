@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/statustext"
 )
 
 func TestWitnessShortageIsNotReportedAsAMissingLeader(t *testing.T) {
@@ -31,6 +32,15 @@ func TestWitnessShortageIsNotReportedAsAMissingLeader(t *testing.T) {
 	}
 	m.status.Leader = ""
 	m.requirePage(t, "", ">No quorum<", "reaches no leader")
+}
+
+func TestProblemsOmitTheViewersVaultIDs(t *testing.T) {
+	m := newMockSource()
+	m.status.Problems = []*keyforgev1.Problem{{Description: "1 vault of admin is closing"},
+		{Description: statustext.OwnClosingsPrefix + `"private-name"`}}
+	if strings.Contains(m.requirePage(t, "", "1 vault of admin is closing", ">1 problem<"), "private-name") {
+		t.Error("the overview shows a vault ID")
+	}
 }
 
 func TestKeyOfARetiringOperatorIsNotListedAsComplete(t *testing.T) {

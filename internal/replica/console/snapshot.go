@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -37,6 +39,11 @@ func (c *console) readSnapshot(ctx context.Context) (s *snapshot, err error) {
 	s.describeSession = func(id protocol.SessionID) *keyforgev1.Session { return c.source.FindSession(ctx, id.String()) }
 	s.View, s.IsCurrent = c.source.ReadView(ctx)
 	s.Status, err = c.source.ReadStatus(ctx, !s.IsCurrent)
+	if err == nil {
+		s.Status.Problems = slices.DeleteFunc(s.Status.Problems, func(problem *keyforgev1.Problem) bool {
+			return strings.HasPrefix(problem.GetDescription(), statustext.OwnClosingsPrefix)
+		})
+	}
 	s.IsCurrent = s.IsCurrent && err == nil && s.Status.GetReplica() == s.Status.GetLeader()
 	if s.IsCurrent {
 		s.Margins, err = c.margins.advanceScan(*s, maxMarginRowCount)

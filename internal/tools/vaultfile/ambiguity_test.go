@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/testbed/alloctest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestAmbiguousFilesAreRefusedWithTheLine(t *testing.T) {
@@ -81,6 +82,18 @@ func TestTitleThatIsShapedLikeTheVaultIDsIsRefused(t *testing.T) {
 	for _, content := range []string{"onboarding\nalpha\nbeta\n", "Neue Kunden\nAcme Corp\nDoe Trust\n", "Tresore\nv-1\n",
 		"Q3\nacme-1\nbeta-2\n", "vaults.csv\n"} {
 		requireRefusedLine(t, content, 1)
+	}
+}
+
+// Each of these is also a valid file of other vaults.
+func TestKnownIssueValidFileCanHideATitleOrAShift(t *testing.T) {
+	for _, content := range []string{"2026\n1001\n1002\n", "client,vault_id,notes\nDoe,John,alpha\nRoe,Jane,beta\n"} {
+		knownissue.Bug{Name: "bulk-file-hides-title-or-shift"}.ExpectFailure(t, func() error {
+			if vaults, err := Parse([]byte(content), testOptions); err == nil {
+				return fmt.Errorf("%q yields %s, expected a refusal", content, formatVaults(vaults))
+			}
+			return nil
+		})
 	}
 }
 
