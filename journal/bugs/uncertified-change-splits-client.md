@@ -27,3 +27,9 @@ The recovery's manual now says to repeat a failed change first, which prevents t
 ## Test
 
 `TestKnownIssueClientKeepsAnUncertifiedAuthorityChange` in `internal/replica/apiserver` is an expected failure, and checks the repair.
+
+## A failed attempt
+
+The first option was built later: a response omitted the trailing changes that were not certified, unless they replaced a node's key. That made the expected failure pass, and broke none of the API's tests of authority changes. But the same test with a replaced replica key still failed, so the bug remained, and the attempt was dropped. It would also have hidden an undecided change from the administrators, who must not sign a second one, and it did not cover forwarded responses.
+
+The second option is still the only complete one. It is safe for a change that the client has never seen certified, because such a client is no worse off than one that was offline. That needs a new field in the checkpoint file, for which there was no time.

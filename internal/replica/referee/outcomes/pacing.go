@@ -10,9 +10,10 @@ const (
 	// The interval between batches grows with the pool, so that all streams together need at most 2,000 a second.
 	batchIntervalPerOperator = 500 * time.Microsecond
 	// A client waits for the members of a new key. So the interval before such a batch is 0 up to minPacedKeyRate new
-	// keys a second, and grows to that of other batches at maxPacedKeyRate.
+	// keys a second, and grows to that of other batches at maxPacedKeyRate, or at maxBusyKeyRate in a busy cluster.
 	minPacedKeyRate = 20
 	maxPacedKeyRate = 500
+	maxBusyKeyRate  = 100
 )
 
 // computeBatchInterval returns the time from a batch with all outcomes to the stream's next one.
@@ -23,6 +24,10 @@ func (c *Context) computeBatchInterval() time.Duration {
 
 // computeNewKeyInterval is computeBatchInterval for a next batch that has a new key.
 func (c *Context) computeNewKeyInterval() time.Duration {
-	rate := min(max(c.GetNewKeyRate(), minPacedKeyRate), maxPacedKeyRate)
-	return c.computeBatchInterval() * time.Duration(rate-minPacedKeyRate) / (maxPacedKeyRate - minPacedKeyRate)
+	maxRate := maxPacedKeyRate
+	if c.IsBusy() {
+		maxRate = maxBusyKeyRate
+	}
+	rate := min(max(c.GetNewKeyRate(), minPacedKeyRate), maxRate)
+	return c.computeBatchInterval() * time.Duration(rate-minPacedKeyRate) / time.Duration(maxRate-minPacedKeyRate)
 }
