@@ -59,7 +59,7 @@ Stripes are 8 to 23% slower than whole pieces in `BenchmarkEncode`, whose memory
 
 Three changes, measured only together, shorten an unloaded key: one sync per commit instead of two, a burst of four Raft batches without the 10 ms between them, and followers that divide the witnesses when idle too. A busy cluster's segments are 50 ms apart instead of 25, because each costs the witnesses and the replicas about 25 ms of CPU time. A reshare's confirmations are verified in one batch, and before their commit.
 
-**Why one sync suffices.** The second sync [kept a damaged log from passing as an old disk](bugs/damaged-wal-end-passes-as-old-disk.md), which mattered to `recover --intact`. That option is gone. A replica treats its disk as old after every start, and the witnesses detect three old disks. Operators keep both syncs.
+**Why one sync suffices** ([since reverted](bugs/damaged-wal-end-passes-as-old-disk.md#removed-for-replicas-and-restored))**.** The second sync [kept a damaged log from passing as an old disk](bugs/damaged-wal-end-passes-as-old-disk.md), which mattered to `recover --intact`. That option is gone. A replica treats its disk as old after every start, and the witnesses detect three old disks. Operators keep both syncs.
 
 **Precomputation changes no result.** Apply uses a precomputed draw only for the same pool object, a digest only for the same session, and a batch's verdict only for the same signatures.
 

@@ -1,7 +1,5 @@
 # Damage to the end of a log after a power loss passed as an old disk
 
-> **Superseded in part** by [light-leader](../light-leader.md): a replica no longer syncs the checksum.
-
 ## Found by
 
 A model that reviewed [the checks of the write-ahead log](truncated-older-wal-leaves-gap.md) (WAL).
@@ -27,3 +25,7 @@ The two syncs cannot overlap: a checksum that became durable first would refuse 
 ## Cost
 
 Every synced commit of a replica or an operator takes two syncs in sequence. With 10 KB commits on a shared virtual disk, one took 0.56 ms instead of 0.39 ms. On a disk whose syncs dominate, the time doubles. `leader-slow-disk` still meets its limits. The key rate was not measured. No format changes.
+
+## Removed for replicas, and restored
+
+[light-leader](../light-leader.md) dropped a replica's second sync, because a rejoin repairs an old copy. That left the bug open: a damaged disk was not reported. The second sync is back, and the switch is deleted, so the test above covers every store again. In the one undisturbed pair of runs of `peak-worst-delay`, the median was 312 ms with it and 315 ms without. A disk whose syncs take milliseconds pays that for each commit.

@@ -62,16 +62,15 @@ type Storage struct {
 	StateCompactor kv.Compactor
 }
 
-// OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state. A replica treats its disk
-// as old after every start, until its peers or the witnesses have confirmed it.
+// OpenStorage opens or creates the stores in dataDirectory/log and dataDirectory/state.
 func OpenStorage(dataDirectory string, logger *slog.Logger) (Storage, error) {
 	log, err := pebblekv.Open(filepath.Join(dataDirectory, LogDirectoryName),
-		pebblekv.Options{Profile: pebblekv.ProfileLog, Logger: logger, ToleratesOldDisk: true})
+		pebblekv.Options{Profile: pebblekv.ProfileLog, Logger: logger})
 	if err != nil {
 		return Storage{}, err
 	}
 	state, err := pebblekv.Open(filepath.Join(dataDirectory, StateDirectoryName),
-		pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger, ToleratesOldDisk: true})
+		pebblekv.Options{Profile: pebblekv.ProfileLarge, Logger: logger})
 	if err != nil {
 		return Storage{}, errors.Join(err, log.Close())
 	}

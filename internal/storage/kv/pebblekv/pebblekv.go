@@ -48,9 +48,6 @@ type Options struct {
 	Profile Profile
 	// Logger receives Pebble's errors. Nil selects slog.Default.
 	Logger *slog.Logger
-	// ToleratesOldDisk is for an owner that stays correct if the store opens as an earlier copy of itself. A synced
-	// commit then takes one sync instead of two. After a power loss, damage to the last commits may look like such a copy.
-	ToleratesOldDisk bool
 	// OnMissingFile, if set, is called before failstop.Stop if a file or the directory has been deleted.
 	OnMissingFile func()
 	// scrubDelay replaces firstScrubDelay, unless it is zero.
@@ -77,7 +74,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	settings := buildPebbleSettings(options.Profile)
 	settings.Logger = logger
-	settings.FS = failStopFS{walChecksumFS{ownerFS{vfs.Default}, options.ToleratesOldDisk}, logger}
+	settings.FS = failStopFS{walChecksumFS{ownerFS{vfs.Default}}, logger}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: logger.reportBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -20,12 +20,9 @@ const (
 // walChecksumFS saves the checksum of the synced prefix of the newest write-ahead log (WAL). Without
 // it, Pebble cannot tell a damaged end of that file from a torn write, and drops synced commits.
 //
-// Unless skipsSync is set, a commit returns only after the checksum is synced too. The file is overwritten and never
-// truncated, so it covers the previous WAL until the first sync of the next one.
-type walChecksumFS struct {
-	vfs.FS
-	skipsSync bool
-}
+// A commit returns only after the checksum is synced too. The file is overwritten and never truncated, so it
+// covers the previous WAL until the first sync of the next one.
+type walChecksumFS struct{ vfs.FS }
 
 func (f walChecksumFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
@@ -60,7 +57,7 @@ func (f walChecksumFS) wrapWAL(path string, file vfs.File) (vfs.File, error) {
 		if err == nil {
 			_, err = checksumFile.WriteAt(fmt.Appendf(nil, "%-*s", walChecksumFileSize, encoded), 0)
 		}
-		if err == nil && !f.skipsSync {
+		if err == nil {
 			err = checksumFile.SyncData()
 		}
 		return err

@@ -177,9 +177,8 @@ func buildQuietSettings(fileSystem vfs.FS) *pebble.Options {
 
 // crashImage is a disk after a crash, and the number of rows that were acknowledged as synced.
 type crashImage struct {
-	disk              *vfs.MemFS
-	syncedRowCount    uint32
-	skipsChecksumSync bool
+	disk           *vfs.MemFS
+	syncedRowCount uint32
 }
 
 // splitReuseFS avoids MemFS.ReuseForWrite, which takes a read lock twice and so can deadlock with CrashClone.
@@ -215,12 +214,11 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 			defer mutex.Unlock()
 			count := syncedRowCount.Load()
 			images = append(images, crashImage{image.disk.CrashClone(
-				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count,
-				image.skipsChecksumSync})
+				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count})
 		}
 		return nil
 	}))
-	settings := buildQuietSettings(walChecksumFS{splitReuseFS{crashingDisk}, image.skipsChecksumSync})
+	settings := buildQuietSettings(walChecksumFS{splitReuseFS{crashingDisk}})
 	settings.MemTableSize = 64 << 10
 	db, err := openDatabase("/", settings)
 	requireNoError(t, err)
@@ -241,16 +239,9 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 	return images
 }
 
-func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) { openCrashImages(t, false) }
-
-func TestStoreWithUnsyncedChecksumOpensAfterACrashAtAnyOperation(t *testing.T) {
-	openCrashImages(t, true)
-}
-
-func openCrashImages(t *testing.T, skipsChecksumSync bool) {
+func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	images := collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem(), skipsChecksumSync: skipsChecksumSync}, 40,
-		random)
+	images := collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem()}, 40, random)
 	if !slices.ContainsFunc(images, func(image crashImage) bool {
 		logs, err := wal.Scan(wal.Dir{FS: image.disk, Dirname: "/"})
 		return err == nil && len(logs) > 1
