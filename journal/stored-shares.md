@@ -33,4 +33,21 @@ Only the last was built. The others were rejected on paper.
 
 ## Cost
 
-Not measured yet.
+A create takes one more round trip to the 21st fastest member, and that member's sync. It also needs 21 members after the key is issued, so with ten faulty members it waits for one that crashes at that moment.
+
+The runs used 300 operators on 32 cores that other work kept at a load average of 50 to 175. So rates and tails are mostly noise, and only the CPU time at similar rates can be compared. **They must be repeated on an idle machine.** "Before" is the parent of ed13af52.
+
+| workload | before | after |
+|---|---|---|
+| `peak-worst-delay` for 45 s, p50 / slowest of 53 in ms, load below 130 and falling | 309 / 438 | 315 / 436 |
+| The same, under a load above 115 | 407 / 905; 411 / 1,146 | 379 / 574 |
+| `flood`, thousand keys an hour, alternating | 421; 378; 376 | 198; 431; 327 |
+| Its CPU time per key, ms | 109; 111; 116 | 172; 110; 134 |
+| 60 honest keys a second, CPU time per key, ms | 113; 122; 124 | 124; 159; 127 |
+| Its p50, ms | 230; 132; 168 | 1,200; 101; 2,298 |
+
+- At 4,000 keys an hour the cost is about 6 ms, or 2%. On top of the recorded p99 of 327 ms, that would miss the target of 330.
+- At 60 keys a second, operators use 15 to 40% more CPU time, for smaller batches and their syncs. Twice that put the rate above what the shared machine could do, and requests queued for admission. In three instrumented runs, the wait for the receipts itself had a median of 111 to 129 ms, and a p99 of 327 to 579 ms.
+- From 100 keys a second in a busy cluster, the batches are as large as before, and the one run that reached that rate cost no more CPU time. Each create then waits up to 500 ms, or 1.5 s in a pool of 3,000, so a client needs more outstanding requests for the same rate.
+
+*Wrong guess:* that one ramp up to 500 keys a second would do. Under `flood` it raised the CPU time per key from 89 and 88 ms to 112 and 121, and the rate fell by 28 and 34%. A busy cluster now reaches the full interval at 100.
