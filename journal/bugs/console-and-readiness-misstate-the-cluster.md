@@ -12,6 +12,7 @@ Models that ran a cluster as its administrators would.
 | `status` said ready with 20 of 31 witnesses | The shortage blocked only once the lease had expired or writes had stalled | Too few healthy witnesses are a blocking problem at once |
 | `/readyz` succeeded on rolled-back replicas | It asked only the replication | It fails while the witnesses report entries that the replica lacks |
 | A retiring operator that died was in no problem | The count of offline operators covers only those that can be drawn | A problem of its own names it |
+| A stalled repair was "running" | The remedy was a constant | It says "stalled" once a whole scan has moved no key |
 | "No key lacks a holder" stood above keys with 30 | The sentence counted usable holders, and the table also live ones | The sentence describes the table |
 | Search found no UUID and no spending key, and "Nothing matches" denied a derived address | They were not implemented | It finds a UUID, and a tenant's current keys. An unknown address is reported as possibly derived, which only the tenant can check |
 | An administrator who is also a tenant saw the IDs of its closing vaults, although the console promises to show none | It printed every problem of the caller's status | It omits that problem. Another one counts the closing vaults |

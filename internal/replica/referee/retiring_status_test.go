@@ -26,3 +26,16 @@ func TestStatusNamesARetiringOperatorWhileItIsOffline(t *testing.T) {
 	c.Intercept = nil
 	c.WaitUntil("the problem has ended", time.Minute, func() bool { return !isNamed() })
 }
+
+func TestStalledRepairIsNotReportedAsRunning(t *testing.T) {
+	c := retireBesideAbsentOperators(t, 7, 8, 9)
+	hasProblem := func(text string) bool { return strings.Contains(fmt.Sprint(c.Leader.GetStatus().Problems), text) }
+	c.WaitUntil("the repair is running", 10*time.Second, func() bool { return hasProblem("repair is running") })
+	c.Loop.Advance(2 * time.Minute)
+	if hasProblem("repair is running") || !hasProblem("repair has stalled") {
+		t.Errorf("the problems are %v, expected a stalled repair", c.Leader.GetStatus().Problems)
+	}
+	disconnectOperators(c, record.AvailabilityOffline, 1, 2)
+	waitForMovedKeys(c)
+	c.WaitUntil("the problem has ended", time.Minute, func() bool { return !hasProblem("repair has stalled") })
+}

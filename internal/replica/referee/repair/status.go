@@ -28,6 +28,11 @@ func (p *planner) addStatus(replica *status.Replica) {
 		replica.AddProblem(status.Notice, "wait for the scan", "the leader is counting the keys that lack holders")
 	}
 	threshold := p.Genesis.Threshold
+	isStalled := p.margins.rescanDelay > minRescanDelay && !p.margins.hasProgress // A whole scan has moved no key.
+	progress := "repair is running"
+	if isStalled {
+		progress = "repair has stalled, so bring offline operators back"
+	}
 	if keys := report.Unavailable; keys.Count > 0 {
 		replica.AddProblem(status.Degraded, "bring offline operators back",
 			"%s fewer than %d holders online and cannot sign now: %s",
@@ -38,7 +43,7 @@ func (p *planner) addStatus(replica *status.Replica) {
 			"%s fewer than %d holders and cannot be reshared", protocol.FormatCount(count, "key has", "keys have"), threshold)
 	}
 	if count := report.BelowMargin.Count; count > 0 {
-		replica.AddProblem(status.Degraded, "repair is running; admit operators if it does not progress",
+		replica.AddProblem(status.Degraded, progress+"; admit operators if it does not progress",
 			"%s fewer than %d live holders", protocol.FormatCount(count, "key has", "keys have"), p.Settings.MinLiveHolders)
 	}
 	if keys := report.WithoutReplacement; keys.Count > 0 {
@@ -47,12 +52,11 @@ func (p *planner) addStatus(replica *status.Replica) {
 			formatExamples(keys))
 	}
 	if report.Repairable.Count > report.BelowMargin.Count {
-		replica.AddProblem(status.Notice, "repair is running; keep retiring operators running",
+		replica.AddProblem(status.Notice, progress+"; keep retiring operators running",
 			"%s a departed operator", protocol.FormatCount(report.Repairable.Count-report.BelowMargin.Count,
 				"key with enough live holders still names", "keys with enough live holders still name"))
 	}
-	if keys := report.BlockingRetirement; keys.Count > 0 && p.margins.rescanDelay > minRescanDelay &&
-		!p.margins.hasProgress {
+	if keys := report.BlockingRetirement; keys.Count > 0 && isStalled {
 		remedy := "bring offline holders and replacements back, or admit operators"
 		if report.Unavailable.Count+report.BelowThreshold.Count > 0 || len(p.failures) > 0 {
 			remedy = "bring their holders back, or give up those that can never sign again with `keyforge admin exempt-keys`"
