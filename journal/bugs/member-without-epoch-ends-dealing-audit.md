@@ -20,7 +20,7 @@ Silence was rejected as the answer, because one lost epoch would block all of th
 
 ## Test
 
-`TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored` in `internal/replica/referee/dealingaudit`.
+`TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored` in `internal/replica/referee/dealingaudit`. `TestMemberWithoutTheEpochKeepsOnlyItsLatestAudits` covers the bound.
 
 ## Cost
 

@@ -25,7 +25,7 @@ From protocol version 7, a committee with fewer than t online members is filled 
 
 ## Test
 
-`TestRepairAtTheThresholdSkipsOfflineReplacements` and `TestRepairWithoutAnOnlineReplacementWaitsWithoutSessions` in `internal/replica/referee`. Without the fix the keys never move, and the second test counts 160 aborts.
+`TestRepairAtTheThresholdSkipsOfflineReplacements` and `TestRepairWithoutAnOnlineReplacementWaitsWithoutSessions` in `internal/replica/referee`. Without the fix the keys never move, and the second test counts 160 aborts. `TestOfflineReplacementIsSkippedOnlyAtTheThresholdOfVersion7` in `internal/replica/ledger` keeps version 6 unchanged.
 
 ## Cost
 

@@ -100,3 +100,27 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 	c.Loop.Advance(70 * time.Second)
 	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), queueLength)
 }
+
+func TestMemberWithoutTheEpochKeepsOnlyItsLatestAudits(t *testing.T) {
+	const queueLength, keyCount = 512, 520
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	member, replica := c.Genesis.Operators[1].SigningKey, c.Followers[0]
+	delayDealings(c, func(m *refereetest.Message) bool {
+		if refereetest.HasType[*message.DealResponse](m) && m.Delay > time.Second {
+			m.To = replica.GetIdentityKey()
+		} else if response, isResponse := m.Content.(*message.DealingAuditResponse); isResponse && m.From == member {
+			m.Content = &message.DealingAuditResponse{SessionID: response.SessionID, LacksEpoch: true}
+		}
+		return false
+	})
+	for index := range keyCount {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+		c.Loop.Advance(50 * time.Millisecond)
+	}
+	c.Loop.Advance(10 * time.Second)
+	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"), keyCount-queueLength)
+	c.Intercept, c.Sent = nil, nil
+	c.RestartOperator(1)
+	c.Loop.Advance(20 * time.Second)
+	c.RequireEqual("the requests after its restart", countRequests(c), queueLength)
+}
