@@ -24,4 +24,4 @@ Withholding batches until the announcement has left was rejected: that needs the
 
 ## Cost
 
-In a cluster that has had a last resort, each new stream and audit carries one more proof. Proofs that 0.5.0 has stored stay listed, and have no effect.
+In a cluster that has had a last resort, each new stream and audit of an operator with a pinned checkpoint carries one more proof. Proofs that 0.5.0 has stored stay listed, and have no effect.

@@ -303,7 +303,7 @@ func (o *server) sendBatch(sub *subscriber, s *stream, read *batchRead) {
 	// An operator that received the restored ledger before the last resort's record would take it for a fork.
 	var loss *record.CertifiedEntry
 	lossIndex := read.view.GetLatestLoss().Index
-	needsLoss := lossIndex > s.provenLossIndex && lossIndex < read.log.GetSize()
+	needsLoss := read.request.PinnedSize > 0 && lossIndex > s.provenLossIndex && lossIndex < read.log.GetSize()
 	o.Offload(func() {
 		if batch, err = read.readBatch(); err == nil && needsLoss {
 			loss, err = read.log.ProveEntry(lossIndex)
