@@ -74,6 +74,13 @@ export function parseApprovals(value: JsonValue) {
   });
 }
 
+/** Returns the signed changes in the optional field `authority`, which a file without changes omits. */
+export function parseAuthority(value: JsonValue | undefined, maximumSize: number): Uint8Array[] {
+  const changes = value?.readArray().map((change) => change.readHex(maximumSize));
+  refuseUnless(changes?.length !== 0, 'the field authority is empty, expected a change or no field');
+  return changes ?? [];
+}
+
 function parseAdmission(value: JsonValue) {
   const fields = value.readObject(['name', 'failure_domain', 'signing_key', 'signature', 'approvals']);
   return {
@@ -164,7 +171,7 @@ export function parseEvidenceFile(bytes: Uint8Array) {
     operator: fields.operator.readString(),
     sessionId: fields.session_id.readFixedHex(16),
     admission: parseAdmission(fields.admission),
-    authority: fields.authority?.readArray().map((change) => change.readHex(maximumEvidenceSize)) ?? [],
+    authority: parseAuthority(fields.authority, maximumEvidenceSize),
     proof: signerField ? parseSignerEvidence(document, signerField) : parseDealingEvidence(document),
   };
 }

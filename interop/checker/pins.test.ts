@@ -28,6 +28,25 @@ test('refuses a change of each field that leads from the checkpoint to the pin',
   }
 });
 
+test('refuses a curve, a descriptor or an authority that contradicts the format or the records', () => {
+  const text = readVector('accepted-ed25519.json').toString();
+  for (const [original, replacement, reason] of [
+    ['"curve":"ed25519"', '"curve":"secp256k1"', /another curve/],
+    ['"curve":"ed25519"', '"curve":7', /not a string/],
+    ['"curve":"ed25519"', '"curve":"p256"', /neither/],
+    ['"curve":', '"authority":[],"curve":', /authority is empty/],
+    [/"descriptor":"\w+"/, '"descriptor":"00"', /descriptor/],
+    [/("descriptor":"\w{34})\w{32}/, `$1${'ab'.repeat(16)}`, /another session/],
+  ] as const) {
+    assert.throws(() => verifyPins(genesis, Buffer.from(text.replace(original, replacement))), reason);
+  }
+});
+
+test('refuses evidence with an empty authority', () => {
+  const file = { ...JSON.parse(readVector('../authority/accepted.json').toString()) as object, authority: [] };
+  assert.throws(() => parseEvidenceFile(Buffer.from(JSON.stringify(file))), /authority is empty/);
+});
+
 test('refuses a checkpoint with two signatures', () => {
   const file = JSON.parse(readVector('accepted-ed25519.json').toString()) as { checkpoint: { approvals: unknown[] } };
   file.checkpoint.approvals.pop();

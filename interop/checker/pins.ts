@@ -3,8 +3,9 @@
 import { p256 } from '@noble/curves/nist.js';
 import { bytesToHex, equalBytes } from '@noble/curves/utils.js';
 import { listReplicaKeys, requireQuorum } from './authority.ts';
+import { decodeDescriptor } from './descriptor.ts';
 import { ByteReader, hashFields, limits } from './encoding.ts';
-import { type Genesis, parseApprovals } from './files.ts';
+import { type Genesis, parseApprovals, parseAuthority } from './files.ts';
 import { JsonValue } from './json.ts';
 import { requireInclusion } from './merkle.ts';
 import { requireSignature } from './messages.ts';
@@ -18,6 +19,7 @@ const unpinnedOpenKind = 8;
 const ecdsaOpenKind = 54;
 const pinDomains = { schnorr: 'credential-pin', ecdsa: 'credential-pin-ecdsa' };
 type Scheme = keyof typeof pinDomains;
+const curveIds = new Map([['ed25519', 1], ['secp256k1', 2]]);
 const linkWithPolicy = 2;
 const maximumApproverCount = 16;
 const sizes = { name: 64, key: 65, signature: 72 };
@@ -49,18 +51,25 @@ function readRecord(checkpoint: Checkpoint, value: JsonValue, subject: keyof typ
   return { reader, kind };
 }
 
-/** Returns the pin of the session that issued generation `number` of the key, if it has one. */
 function readGeneration(value: JsonValue) {
   return value.readObject(['descriptor', 'credentials', 'open', 'issue'], ['pruned_count']);
 }
 
-function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vaultHash: Uint8Array, publicKey: Uint8Array, scheme: Scheme) {
+interface Key {
+  vaultHash: Uint8Array;
+  publicKey: Uint8Array;
+  curveId: number;
+  scheme: Scheme;
+}
+
+/** Returns the pin of the session that issued generation `number` of the key, if it has one. */
+function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, { vaultHash, publicKey, curveId, scheme }: Key) {
   const fields = readGeneration(value);
   const { reader: open, kind } = readRecord(checkpoint, fields.open, 'open');
   const isExpected = equalBytes(open.readFixed(32), vaultHash) && open.readUint(limits.uint32) === number;
   refuseUnless(isExpected, `the open record of generation ${number} is for another vault or generation`);
   const sessionId = hashFields('session-id', vaultHash, number, open.readUint(limits.uint32)).subarray(0, 16);
-  open.readUint(limits.uint8); // The curve.
+  refuseUnless(open.readUint(limits.uint8) === curveId, `the open record of generation ${number} is for another curve`);
   open.readFixed(80); // The draw proof.
   refuseUnless((kind === ecdsaOpenKind) === (scheme === 'ecdsa'), `the open record of generation ${number} is for another scheme`);
   const pin = kind === unpinnedOpenKind ? undefined : open.readFixed(32);
@@ -68,6 +77,11 @@ function readPin(checkpoint: Checkpoint, value: JsonValue, number: number, vault
   const { reader: issue } = readRecord(checkpoint, fields.issue, 'issue');
   const issuesKey = equalBytes(issue.readFixed(16), sessionId) && equalBytes(issue.readBytes(limits.point), publicKey);
   refuseUnless(issuesKey, `the issue record of generation ${number} is for another session or public key`);
+  const descriptor = decodeDescriptor(fields.descriptor.readHex(maximumKeyFileSize));
+  const describesSession = equalBytes(descriptor.sessionId, sessionId) && descriptor.curve.id === curveId &&
+    equalBytes(descriptor.pin ?? new Uint8Array(), pin ?? new Uint8Array());
+  refuseUnless(describesSession, `the descriptor of generation ${number} has another session, curve or pin`);
+  for (const credential of fields.credentials.readArray()) credential.readHex(maximumKeyFileSize);
   return pin;
 }
 
@@ -122,20 +136,22 @@ export function verifyPins(genesis: Genesis, bytes: Uint8Array) {
   const fields = JsonValue.parseDocument(bytes, 'key').readObject(
     ['format', 'vault_id', 'vault_salt', 'curve', 'public_key', 'checkpoint', 'generations'], ['tenant', 'scheme', 'authority', 'pin_opening']);
   refuseUnless(fields.format.readString() === keyFormat, `key.format is not "${keyFormat}"`);
-  const signedChanges = fields.authority?.readArray().map((change) => change.readHex(maximumKeyFileSize)) ?? [];
+  const signedChanges = parseAuthority(fields.authority, maximumKeyFileSize);
   const checkpoint = verifyCheckpoint(genesis, fields.checkpoint, signedChanges);
   const [salt, vaultId, tenant] = [fields.vault_salt.readFixedHex(32), fields.vault_id.readString(), fields.tenant?.readString()];
   const vaultHash = tenant === undefined ? hashFields('vault', salt, vaultId) : hashFields('tenant-vault', salt, tenant, vaultId);
   const publicKey = fields.public_key.readHex(limits.point);
   const scheme = fields.scheme?.readString() ?? 'schnorr';
   refuseUnless(scheme === 'schnorr' || scheme === 'ecdsa', 'key.scheme is neither "schnorr" nor "ecdsa"');
+  const curveId = curveIds.get(fields.curve.readString());
+  refuseUnless(curveId !== undefined, 'key.curve is neither "ed25519" nor "secp256k1"');
   let pin: Uint8Array | undefined;
   let number = -1;
   for (const generation of fields.generations.readArray()) {
     const prunedCount = readGeneration(generation).pruned_count?.readInteger(0, limits.uint32) ?? 0;
     refuseUnless(number >= 0 || prunedCount === 0, 'the file omits generation 0, which is never pruned');
     number += 1 + prunedCount;
-    const next = readPin(checkpoint, generation, number, vaultHash, publicKey, scheme);
+    const next = readPin(checkpoint, generation, number, { vaultHash, publicKey, curveId, scheme });
     refuseUnless(pin === undefined || (next !== undefined && equalBytes(next, pin)), `generation ${number} does not keep the pin`);
     pin = next;
   }
