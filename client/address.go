@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -65,10 +66,14 @@ func (k *Key) hasAddressPayload(payload []byte) bool {
 // FindKey is GetKey for the tenant's vault with publicKey, which may also be the x coordinate of a secp256k1 key or of
 // its Taproot output key, or the 20 bytes that an address of an ECDSA key encodes.
 func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
-	// The key proves the result, so one replica suffices.
+	request := &keyforgev1.GetVaultRequest{PublicKey: Hex(publicKey).String()}
+	// The key proves the result, so one replica suffices unless it finds none.
 	status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*VaultStatus, error) {
-		return service.GetVault(ctx, &keyforgev1.GetVaultRequest{PublicKey: Hex(publicKey).String()})
+		return service.GetVault(ctx, request)
 	})
+	if errors.Is(err, ErrNotFound) && c.GetEndpointCount() > 1 {
+		status, err = c.confirmMissingKey(ctx, request, err)
+	}
 	if err != nil {
 		return nil, c.checkRefusal(ctx, err)
 	}

@@ -5,26 +5,17 @@ import (
 
 	"connectrpc.com/connect"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// requestVerdicts also returns the branch of the replica's ledger.
-func requestVerdicts(
-	ctx context.Context, service serviceClient, request *keyforgev1.ListVerdictsRequest,
-) (*keyforgev1.ListVerdictsResponse, record.Branch, error) {
-	ctx, call := connect.NewClientContext(ctx)
-	response, err := service.ListVerdicts(ctx, request)
-	if err != nil {
-		return nil, record.Branch{}, err
-	}
-	return response, apilink.ParseBranch(call.ResponseHeader()), nil
-}
-
+// requestBranch returns the branch of the replica's ledger.
 func requestBranch(ctx context.Context, service serviceClient) (*record.Branch, error) {
-	_, branch, err := requestVerdicts(ctx, service, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: afterAllVerdicts})
-	return &branch, err
+	ctx, call := connect.NewClientContext(ctx)
+	if _, err := requestCheckpoint(ctx, service, nil); err != nil {
+		return nil, err
+	}
+	return new(apilink.ParseBranch(call.ResponseHeader())), nil
 }
 
 // readAgreedBranch asks two replicas, so that one cannot hide a recovery.

@@ -51,7 +51,7 @@ func (c *Client) ResetCheckpointWithContext(ctx context.Context) error {
 // fetchExtension returns the current checkpoint of a ledger that extends prefix. It pins nothing.
 func (c *Client) fetchExtension(ctx context.Context, prefix *record.Checkpoint) (*record.Checkpoint, error) {
 	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*record.Checkpoint, error) {
-		current, err := c.pin.fetchCheckpoint(ctx, service, getPrefix(prefix))
+		current, err := c.pin.fetchCheckpoint(ctx, service, getPrefix(prefix), false)
 		if err != nil {
 			return nil, err
 		}

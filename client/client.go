@@ -138,6 +138,7 @@ type Client struct {
 	// keyChains is the value of chainStore.chains against which the pins in keys were verified.
 	keyChains        atomic.Pointer[[]*TrustedChain]
 	reads            *readBatcher
+	existenceReads   *readBatcher
 	authorityStore   *authorityfile.Store
 	isConflictLogged atomic.Bool
 	// hasComparedAuthority is set once ignoreLostAuthorityChanges has succeeded.
@@ -203,7 +204,8 @@ func New(settings Config) (*Client, error) {
 		return nil, err
 	}
 	client.pin.file.authorityStore = client.authorityStore
-	client.reads = &readBatcher{replicas: client.replicas, pin: client.pin}
+	client.reads = &readBatcher{replicas: client.replicas, read: client.readKeys}
+	client.existenceReads = &readBatcher{replicas: client.replicas, read: client.readExistence}
 	if !settings.SkipKeyVerification {
 		client.verifier = newKeyVerifier(client.authority, tenant, client.chains, client.replicas)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -108,4 +109,11 @@ func newArgumentError(cause error) error {
 
 func newVerificationError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrVerification, fmt.Errorf(format, arguments...))
+}
+
+// isUnknownFieldRefusal reports whether a replica of an earlier release has refused a request, without any effect.
+// Clients are upgraded before the replicas.
+func isUnknownFieldRefusal(err error) bool {
+	refused := parseRefusal(err)
+	return refused != nil && errors.Is(refused, ErrInvalidArgument) && strings.Contains(refused.Message, "unknown field")
 }

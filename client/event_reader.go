@@ -27,6 +27,8 @@ type eventReader struct {
 	client   *Client
 	cursor   uint64
 	pageSize uint32
+	// lastPageDuration is the time that the records of the previous page took.
+	lastPageDuration time.Duration
 	// publicKeys holds verified keys by vault ID.
 	publicKeys *lru.Cache[string, Hex]
 }
@@ -58,15 +60,17 @@ func (r *eventReader) readPage(ctx context.Context, pollTimeout time.Duration) (
 	if err != nil || len(page.cursors) == 0 {
 		return page, err
 	}
-	startTime := time.Now()
-	page.events, err = invokeCertified(ctx, r.client, choosePreferred,
-		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListEventsResponse, error) {
-			return service.ListEvents(ctx,
-				&keyforgev1.ListEventsRequest{After: query.after, PageSize: uint32(len(page.cursors)), Pin: pin})
-		}, func(response *keyforgev1.ListEventsResponse, checkpoint *validity.CertifiedCheckpoint) ([]*Event, error) {
-			return r.verifyEvents(ctx, page.cursors, response, checkpoint)
-		})
-	r.pageSize = scalePageSize(r.pageSize, time.Since(startTime))
+	err = r.readFromFastSource(ctx, len(page.cursors), func(ctx context.Context, choose replicaChooser) (err error) {
+		page.events, err = invokeCertified(ctx, r.client, choose,
+			func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListEventsResponse, error) {
+				return service.ListEvents(ctx,
+					&keyforgev1.ListEventsRequest{After: query.after, PageSize: uint32(len(page.cursors)), Pin: pin})
+			}, func(response *keyforgev1.ListEventsResponse, checkpoint *validity.CertifiedCheckpoint) ([]*Event, error) {
+				return r.verifyEvents(ctx, page.cursors, response, checkpoint)
+			})
+		return err
+	})
+	r.pageSize = scalePageSize(r.pageSize, r.lastPageDuration)
 	return page, err
 }
 
@@ -145,7 +149,7 @@ func (r *eventReader) verifyKeyVault(ctx context.Context, body record.Body, publ
 	}
 	verified, isCached := r.publicKeys.Get(vaultID)
 	if !isCached {
-		key, err := r.client.GetKey(ctx, vaultID)
+		key, err := r.client.getKeyFrom(ctx, vaultID, chooseEventSource)
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidArgument) {
 			return newVerificationError("it names vault %q, which has no key", vaultID)
 		} else if err != nil {

@@ -42,7 +42,7 @@ func (c *Client) ExportKeyWithProgress(ctx context.Context, vaultID string, prog
 	var file bytes.Buffer
 	if err := c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		file.Reset()
-		err := c.StreamKeyFile(ctx, vaultID, io.MultiWriter(&file, progress))
+		err := c.copyKeyFile(ctx, vaultID, io.MultiWriter(&file, progress))
 		return file.Len() > 0, err
 	}); err != nil {
 		return nil, err
@@ -71,15 +71,24 @@ func (c *Client) repeatLostStream(
 	}
 }
 
-// StreamKeyFile is ExportKey without a copy of the file in memory. It fails over until the first byte is written;
-// after that, an error leaves a truncated file, which the checker refuses.
+// StreamKeyFile is ExportKey without a copy of the file in memory. Replicas write different bytes, so after the loss of
+// its replica it starts again only if output can Seek and Truncate, as an *os.File of a regular file can. An error
+// leaves a truncated file, which the checker refuses.
 func (c *Client) StreamKeyFile(ctx context.Context, vaultID string, output io.Writer) error {
+	return c.rewriteLostStream(ctx, output, func(ctx context.Context, output io.Writer) error {
+		return c.copyKeyFile(ctx, vaultID, output)
+	})
+}
+
+func (c *Client) copyKeyFile(ctx context.Context, vaultID string, output io.Writer) error {
 	if err := protocol.ValidateVaultID(vaultID); err != nil {
 		return newArgumentError(err)
 	}
-	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
-		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.StreamKeyFileResponse], error) {
-		return service.StreamKeyFile(ctx, &keyforgev1.StreamKeyFileRequest{VaultId: vaultID, Pin: pin})
+	return c.confirmMissingVault(ctx, vaultID, func(ctx context.Context) error {
+		return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+			pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.StreamKeyFileResponse], error) {
+			return service.StreamKeyFile(ctx, &keyforgev1.StreamKeyFileRequest{VaultId: vaultID, Pin: pin})
+		})
 	})
 }
 
@@ -118,9 +127,11 @@ func (c *Client) exportLedger(ctx context.Context, splicer *ledgerSplicer) error
 // BackUpReferee streams one replica's backup file, with every record that was committed before the call. It
 // verifies nothing, needs an administrator's certificate, and fails over like StreamKeyFile.
 func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
-	return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
-		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
-		return service.BackUpReferee(ctx, &keyforgev1.BackUpRefereeRequest{Pin: pin})
+	return c.rewriteLostStream(ctx, output, func(ctx context.Context, output io.Writer) error {
+		return copyChunks(ctx, c, output, func(ctx context.Context, service serviceClient,
+			pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.BackUpRefereeResponse], error) {
+			return service.BackUpReferee(ctx, &keyforgev1.BackUpRefereeRequest{Pin: pin})
+		})
 	})
 }
 

@@ -52,18 +52,31 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 }
 
 // GetKey returns the vault's key with its current committee, or ErrNotFound. The read is linearizable.
-// Concurrent calls share requests.
+// ErrNotFound needs two replicas, if there are two endpoints. Concurrent calls share requests.
 func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
+	return c.getKeyFrom(ctx, vaultID, choosePreferred)
+}
+
+// getKeyFrom is GetKey, whose direct requests go to the replica that choose returns.
+func (c *Client) getKeyFrom(ctx context.Context, vaultID string, choose replicaChooser) (key *Key, _ error) {
+	err := c.confirmMissingVault(ctx, vaultID, func(ctx context.Context) (err error) {
+		key, err = c.readKey(ctx, vaultID, choose)
+		return err
+	})
+	return key, err
+}
+
+func (c *Client) readKey(ctx context.Context, vaultID string, choose replicaChooser) (*Key, error) {
 	isDirect := c.readCount.Add(1) <= maxDirectCallCount
 	defer c.readCount.Add(-1)
-	if !isDirect {
+	if !isDirect && ctx.Value(existingVaultKey{}) == nil {
 		// A request of its own moves to another replica after an invalid key, and shares no other vault's error.
 		key, err := c.readKeyInBatch(ctx, vaultID)
 		if !errors.Is(err, ErrVerification) && !errors.Is(err, errBatchIncomplete) && !isInternalError(err) {
 			return key, err
 		}
 	}
-	return c.requestKey(ctx, vaultID, choosePreferred,
+	return c.requestKey(ctx, vaultID, choose,
 		func(service serviceClient, query *keyforgev1.KeyQuery, pin *keyforgev1.Pin) (keyResponse, error) {
 			return service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query, Pin: pin})
 		})

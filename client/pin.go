@@ -153,7 +153,6 @@ func (p *checkpointPin) listUnconfirmed(saved *savedCheckpoint) []ledgerPrefix {
 }
 
 // confirmSaved checks that the ledger of service extends latest and saved, and then advances latest beyond them.
-// A request has one pin, so it checks the largest last: a restore in between that keeps that one keeps them all.
 func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient, saved *savedCheckpoint) error {
 	select {
 	case p.confirmationSlot <- struct{}{}:
@@ -167,12 +166,9 @@ func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient,
 	}
 	prefixes = append(prefixes, getPrefix(p.latest.Load()))
 	slices.SortFunc(prefixes, func(a, b ledgerPrefix) int { return cmp.Compare(a.Size, b.Size) })
-	var current *validity.CertifiedCheckpoint
-	for _, prefix := range slices.Compact(slices.Clone(prefixes)) {
-		var err error
-		if current, err = p.fetchCheckpoint(ctx, service, prefix); err != nil {
-			return err
-		}
+	current, err := p.fetchCommonExtension(ctx, service, slices.Compact(slices.Clone(prefixes)))
+	if err != nil {
+		return err
 	}
 	p.raiseLatest(current)
 	for _, prefix := range prefixes {
@@ -183,6 +179,28 @@ func (p *checkpointPin) confirmSaved(ctx context.Context, service serviceClient,
 	return nil
 }
 
+// fetchCommonExtension returns a checkpoint that extends all prefixes, which ascend in size. A request has one pin.
+// If every request returns the same checkpoint, as in an outage of the witnesses, that needs no read lease. Otherwise
+// the leases order the responses, and a restore in between that keeps the last prefix keeps them all.
+func (p *checkpointPin) fetchCommonExtension(
+	ctx context.Context, service serviceClient, prefixes []ledgerPrefix,
+) (current *validity.CertifiedCheckpoint, err error) {
+	isUnchanged := true
+	for index := 0; index < len(prefixes) && isUnchanged; index++ {
+		previous := current
+		if current, err = p.fetchCheckpoint(ctx, service, prefixes[index], true); err != nil {
+			return nil, err
+		}
+		isUnchanged = previous == nil || getPrefix(previous.GetSigned()) == getPrefix(current.GetSigned())
+	}
+	for index := 0; index < len(prefixes) && !isUnchanged; index++ {
+		if current, err = p.fetchCheckpoint(ctx, service, prefixes[index], false); err != nil {
+			return nil, err
+		}
+	}
+	return current, nil
+}
+
 // requestCheckpoint asks for the proof of a replica's whole ledger, and for no record. Every role may.
 func requestCheckpoint(
 	ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
@@ -191,11 +209,16 @@ func requestCheckpoint(
 }
 
 // fetchCheckpoint returns the checkpoint of the ledger of service, which must extend prefix. It pins nothing.
+// With acceptsStale it needs no read lease, and a recovery may have replaced that ledger.
 func (p *checkpointPin) fetchCheckpoint(
-	ctx context.Context, service serviceClient, prefix ledgerPrefix,
+	ctx context.Context, service serviceClient, prefix ledgerPrefix, acceptsStale bool,
 ) (*validity.CertifiedCheckpoint, error) {
 	pinned := &record.Checkpoint{Size: prefix.Size, Root: prefix.Root}
-	response, err := requestCheckpoint(ctx, service, p.newPin(pinned))
+	response, err := service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: afterAllVerdicts,
+		Pin: p.newPin(pinned), OnlyPinProof: acceptsStale})
+	if isUnknownFieldRefusal(err) {
+		response, err = requestCheckpoint(ctx, service, p.newPin(pinned))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -304,7 +327,7 @@ func invokeCertified[Response pinnedResponse, Result any](
 			}
 			response, err := call(service, c.pin.newPin(pinned))
 			if err != nil {
-				return zero, err
+				return zero, checkNotFound(ctx, err)
 			}
 			checkpoint, err := c.pin.advanceCheckpoint(pinned, response.GetLedger())
 			if err == nil {

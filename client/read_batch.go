@@ -24,7 +24,8 @@ const (
 // not been sent, so it remains linearizable.
 type readBatcher struct {
 	replicas *replicaSet
-	pin      *checkpointPin
+	// read sets the results of a batch.
+	read func(context.Context, *readBatch)
 	// lastDuration is the time.Duration of the last batch that ended.
 	lastDuration atomic.Int64
 	mutex        sync.Mutex
@@ -96,22 +97,27 @@ func (b *readBatcher) sendBatch(batch *readBatch) {
 	defer func() { b.lastDuration.Store(int64(time.Since(startTime))) }()
 	ctx, cancel := context.WithTimeout(context.Background(), readBatchTimeout+time.Duration(b.lastDuration.Load()))
 	defer cancel()
-	batch.results, batch.replicaIndex, batch.callError = callReplica(b.replicas, chooseFollower,
+	b.read(ctx, batch)
+}
+
+// readKeys makes one attempt at one replica.
+func (c *Client) readKeys(ctx context.Context, batch *readBatch) {
+	batch.results, batch.replicaIndex, batch.callError = callReplica(c.replicas, chooseFollower,
 		func(service serviceClient) ([]*keyforgev1.KeyResult, error) {
-			pinned, err := b.pin.getPinned(ctx, service)
+			pinned, err := c.pin.getPinned(ctx, service)
 			if err != nil {
 				return nil, err
 			}
-			response, err := service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: b.pin.newPin(pinned)})
+			response, err := service.GetKeys(ctx, &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: c.pin.newPin(pinned)})
 			if err != nil {
 				return nil, err
 			}
 			if count := len(response.GetResults()); count != len(batch.lookups) {
 				return nil, newVerificationError("requested %d keys, received %d results", len(batch.lookups), count)
 			}
-			if batch.checkpoint, err = b.pin.advanceCheckpoint(pinned, response.GetLedger()); err != nil {
+			if batch.checkpoint, err = c.pin.advanceCheckpoint(pinned, response.GetLedger()); err != nil {
 				return nil, err
 			}
-			return response.GetResults(), b.pin.ensureSavable(ctx, service)
+			return response.GetResults(), c.pin.ensureSavable(ctx, service)
 		})
 }

@@ -52,6 +52,9 @@ type linkHealth struct {
 	hasRoundTrip bool
 	// penaltyEnd is the time until which requests prefer other links, and distrustEnd that until which hedges do.
 	penaltyEnd, distrustEnd time.Time
+	// durationPerEvent is that of the page of events that ended at eventPageTime, or 0 if that page was not slow.
+	eventPageTime    time.Time
+	durationPerEvent time.Duration
 }
 
 func (l *replicaLink) getHealth() linkHealth {

@@ -176,8 +176,10 @@ func (c *Client) AuthorizeExport(ctx context.Context, vaultID string, credential
 	authorization := protocol.Authorization{Purpose: protocol.PurposeExport, PublicKey: key.PublicKey}
 	rand.Read(authorization.RequestID[:])
 	_, err = invokeAuthorized(ctx, c, credential, &authorization,
-		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (any, error) {
-			return service.AuthorizeExport(ctx, &keyforgev1.AuthorizeExportRequest{Authorization: encoded})
+		func(ctx context.Context, encoded *keyforgev1.Authorization) (any, error) {
+			return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (any, error) {
+				return service.AuthorizeExport(ctx, &keyforgev1.AuthorizeExportRequest{Authorization: encoded})
+			})
 		})
 	return time.UnixMilli(int64(authorization.Expiry)), err
 }
@@ -193,11 +195,11 @@ func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, er
 	return c.GetKey(ctx, vaultID)
 }
 
-// invokeAuthorized has credential sign authorization, and repeats call with it until it expires. It keeps an
-// Expiry that is set, if that is earlier than its own.
+// invokeAuthorized has credential sign authorization, and passes it to invoke, whose context ends when it expires.
+// It keeps an Expiry that is set, if that is earlier than its own.
 func invokeAuthorized[Response any](
 	ctx context.Context, c *Client, credential crypto.Signer, authorization *protocol.Authorization,
-	call func(context.Context, serviceClient, *keyforgev1.Authorization) (Response, error),
+	invoke func(context.Context, *keyforgev1.Authorization) (Response, error),
 ) (response Response, err error) {
 	expiry := time.Now().Add(authorizationLifetime)
 	if authorization.Expiry != 0 && authorization.Expiry < uint64(expiry.UnixMilli()) {
@@ -214,10 +216,7 @@ func invokeAuthorized[Response any](
 	} else if err != nil {
 		return response, err
 	}
-	encoded := convertAuthorization(*authorization)
-	response, err = invokeWithRetry(ctx, c.replicas, func(service serviceClient) (Response, error) {
-		return call(ctx, service, encoded)
-	})
+	response, err = invoke(ctx, convertAuthorization(*authorization))
 	return response, c.checkRefusal(ctx, err)
 }
 

@@ -34,12 +34,14 @@ func (r *stubReplica) Sign(_ context.Context, request *keyforgev1.SignRequest) (
 	if r.name == lyingReplicaName {
 		request.Message = []byte("another message")
 	}
+	certified := certifyRequest(request)
 	return &keyforgev1.SignResponse{Signature: ed25519.Sign(stubVaultKey, request.GetMessage()),
-		CertifiedRecord: certifyRequest(request)}, nil
+		Ledger:          &keyforgev1.LedgerProof{Checkpoint: wire.Encode(&certified.Checkpoint)},
+		CertifiedRecord: wire.Encode(certified)}, nil
 }
 
 // certifyRequest returns a certified ledger whose only entry records the authorization of request.
-func certifyRequest(request *keyforgev1.SignRequest) []byte {
+func certifyRequest(request *keyforgev1.SignRequest) *record.CertifiedEntry {
 	encoded, genesis := request.GetAuthorization(), protocoltest.NewCluster(4, 4, 3).Genesis
 	entry := wire.Encode(&record.Record{Body: &record.SpendingRequest{Tenant: "tenant",
 		Authorization: protocol.Authorization{Purpose: protocol.PurposeSign, PublicKey: encoded.GetPublicKey(),
@@ -50,7 +52,7 @@ func certifyRequest(request *keyforgev1.SignRequest) []byte {
 	checkpoint := record.Checkpoint{Size: 1, Root: protocol.Digest(tlog.RecordHash(entry))}
 	checkpoint.Approvals = ledgertest.SignAsReplicas(genesis, checkpoint.ComputeDigest(genesis.ClusterID),
 		record.CertificationQuorum)
-	return wire.Encode(&record.CertifiedEntry{Checkpoint: checkpoint, Entry: entry})
+	return &record.CertifiedEntry{Checkpoint: checkpoint, Entry: entry}
 }
 
 func (r *stubReplica) GetSpendingKey(context.Context, *keyforgev1.GetSpendingKeyRequest) (*SpendingKeyStatus, error) {
@@ -76,13 +78,27 @@ func TestSignReturnsOnlyAVerifiedSignature(t *testing.T) {
 		client, _ := startStubReplicas(t, "")
 		credential, publicKey := protocoltest.NewKey("credential").GetSigner(), stubVaultKey.Public().(ed25519.PublicKey)
 		client.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(publicKey)})
-		client.keys.Add("other", &Key{Curve: Ed25519, PublicKey: Hex(credential.Public().(ed25519.PublicKey))})
 		signed, err := client.Sign(t.Context(), "vault", []byte("message"), credential, SignOptions{})
 		if err != nil || !ed25519.Verify(publicKey, []byte("message"), signed.Signature) {
 			t.Errorf("the signature is %v with error %v, expected that of an honest replica", signed, err)
 		}
+		client, _ = startStubReplicas(t, "") // Each signature has a ledger of its own.
+		client.keys.Add("other", &Key{Curve: Ed25519, PublicKey: Hex(credential.Public().(ed25519.PublicKey))})
 		if _, err := client.Sign(t.Context(), "other", nil, credential, SignOptions{}); !errors.Is(err, ErrVerification) {
 			t.Errorf("the error is %v, expected ErrVerification", err)
+		}
+	})
+}
+
+func TestSignPinsTheLedgerOfItsRecord(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		client, _ := startStubReplicas(t, "")
+		client.keys.Add("vault", &Key{Curve: Ed25519, PublicKey: Hex(stubVaultKey.Public().(ed25519.PublicKey))})
+		signed := protocoltest.Require(client.Sign(t.Context(), "vault", nil, ownSpendingKey, SignOptions{}))
+		// The other methods of the stubs have a ledger without that record.
+		if err := client.pinLedger(t.Context()); client.GetPinnedSize() != signed.LedgerIndex+1 ||
+			!errors.Is(err, ErrLedgerDiverged) {
+			t.Errorf("the pinned size is %d, and the error %v, expected 1 and ErrLedgerDiverged", client.GetPinnedSize(), err)
 		}
 	})
 }

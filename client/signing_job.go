@@ -12,6 +12,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // signingJob is one signature, before the spending key has authorized it.
@@ -91,8 +94,8 @@ func (j *signingJob) setSalt(salt protocol.Digest) {
 	j.salt, j.authorization.MessageDigest = salt, protocol.ComputeMessageDigest(salt, j.message, j.hiddenTweaks...)
 }
 
-func (j *signingJob) newRequest(authorization *keyforgev1.Authorization) *keyforgev1.SignRequest {
-	request := &keyforgev1.SignRequest{Authorization: authorization, Salt: j.salt[:],
+func (j *signingJob) newRequest(authorization *keyforgev1.Authorization, pin *keyforgev1.Pin) *keyforgev1.SignRequest {
+	request := &keyforgev1.SignRequest{Authorization: authorization, Salt: j.salt[:], Pin: pin,
 		HiddenTweaks: convertTweaks(j.hiddenTweaks), Approvals: convertApprovals(j.approvals)}
 	if j.authorization.Purpose == protocol.PurposeSignECDSA {
 		request.Digest = j.message
@@ -115,26 +118,66 @@ func (j *signingJob) verifyResponse(response *keyforgev1.SignResponse) (*ECDSAVa
 
 // runSigningJob returns the verified signature of job.
 func (c *Client) runSigningJob(ctx context.Context, job *signingJob, credential crypto.Signer) (*Signature, error) {
-	authorization, auditSalt := job.authorization, protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
+	authorization := job.authorization
 	if job.approvals != nil {
 		authorization.Expiry = job.approvals.Expiry
 	}
 	return invokeAuthorized(ctx, c, credential, &authorization,
-		func(ctx context.Context, service serviceClient, encoded *keyforgev1.Authorization) (*Signature, error) {
-			response, err := service.Sign(ctx, job.newRequest(encoded))
-			if err != nil {
-				return nil, err
-			}
-			signed := &Signature{Signature: response.GetSignature(), PublicKey: job.verificationKey, Curve: job.key.Curve,
-				Scheme: job.key.Scheme, RequestID: authorization.RequestID[:], Salt: auditSalt[:]}
-			if signed.ECDSAValues, err = job.verifyResponse(response); err != nil {
-				return nil, newVerificationError("the signature for vault %q is invalid: %w", job.key.VaultID, err)
-			}
-			if signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), authorization); err != nil {
-				return nil, newVerificationError("the record of the signature for vault %q: %w", job.key.VaultID, err)
-			}
-			return signed, nil
+		func(ctx context.Context, encoded *keyforgev1.Authorization) (*Signature, error) {
+			return invokeCertified(ctx, c, choosePreferred,
+				func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.SignResponse, error) {
+					return c.requestSignature(ctx, service, job.newRequest(encoded, pin))
+				}, func(response *keyforgev1.SignResponse, pinned *validity.CertifiedCheckpoint) (*Signature, error) {
+					return c.acceptSignature(job, response, pinned)
+				})
 		})
+}
+
+// requestSignature returns a response with a ledger proof.
+func (c *Client) requestSignature(
+	ctx context.Context, service serviceClient, request *keyforgev1.SignRequest,
+) (*keyforgev1.SignResponse, error) {
+	response, err := service.Sign(ctx, request)
+	if !isUnknownFieldRefusal(err) {
+		return response, err
+	}
+	// Release 0.5.0 takes no pin here, so the proof needs requests of its own.
+	pin := request.GetPin()
+	request.Pin = nil
+	if response, err = service.Sign(ctx, request); err != nil {
+		return nil, err
+	}
+	var claim record.CertifiedEntry
+	if err := wire.Decode(response.GetCertifiedRecord(), &claim); err != nil {
+		return nil, newVerificationError("the record of the signature: %w", err)
+	}
+	// This waits until the replica, which may be a follower, has certified the record.
+	if _, err := c.pin.fetchCheckpoint(ctx, service, getPrefix(&claim.Checkpoint), false); err != nil {
+		return nil, err
+	}
+	proof, err := requestCheckpoint(ctx, service, pin)
+	response.Ledger = proof.GetLedger()
+	return response, err
+}
+
+// acceptSignature verifies the signature of job, its record, and that the pinned checkpoint covers that record.
+func (c *Client) acceptSignature(
+	job *signingJob, response *keyforgev1.SignResponse, pinned *validity.CertifiedCheckpoint,
+) (_ *Signature, err error) {
+	auditSalt := protocol.DeriveAuditSalt(job.salt, job.hiddenTweaks)
+	signed := &Signature{Signature: response.GetSignature(), PublicKey: job.verificationKey, Curve: job.key.Curve,
+		Scheme: job.key.Scheme, RequestID: new(job.authorization.RequestID)[:], Salt: auditSalt[:]}
+	if signed.ECDSAValues, err = job.verifyResponse(response); err != nil {
+		return nil, newVerificationError("the signature for vault %q is invalid: %w", job.key.VaultID, err)
+	}
+	signed.LedgerIndex, err = c.verifyRequestRecord(response.GetCertifiedRecord(), job.authorization)
+	if err == nil && signed.LedgerIndex >= pinned.GetSize() {
+		err = fmt.Errorf("ledger index %d is beyond the checkpoint of size %d", signed.LedgerIndex, pinned.GetSize())
+	}
+	if err != nil {
+		return nil, newVerificationError("the record of the signature for vault %q: %w", job.key.VaultID, err)
+	}
+	return signed, nil
 }
 
 func (j *signingJob) reportStart(onStart func(*Key)) {
@@ -146,7 +189,8 @@ func (j *signingJob) reportStart(onStart func(*Key)) {
 func addRetryAdvice(ctx context.Context, err error, requestID protocol.RequestID) error {
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) ||
 		err != nil && ctx.Err() != nil {
-		return fmt.Errorf("%w; a retry with request ID %x adds no second record", err, requestID)
+		return fmt.Errorf("%w; a retry with request ID %x adds no second record, and is possible for five minutes after "+
+			"that ID's first use", err, requestID)
 	}
 	return err
 }

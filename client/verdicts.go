@@ -7,6 +7,7 @@ import (
 	"iter"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -43,7 +44,8 @@ type Verdict struct {
 }
 
 // ListVerdicts iterates in ledger order over the verdicts with a ledger index above afterIndex. It
-// includes every verdict that was committed before the call. An error ends the iteration.
+// includes every verdict that was committed before the call. Two replicas must list the same verdicts, if there are two
+// endpoints, so that one cannot hide any. An error ends the iteration.
 //
 // afterIndex may be a Verdict.Cursor. A plain index that a recovery has reused repeats the verdicts since then.
 func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
@@ -124,35 +126,79 @@ func iterateVerdicts(
 	}
 }
 
+// readVerdictPage has two steps, like a page of events: two replicas agree on the cursors, and any one supplies the
+// evidence. See journal/two-replica-reads.md.
 func (c *Client) readVerdictPage(
 	ctx context.Context, cursor uint64, pollTimeout time.Duration,
 ) (verdicts []Verdict, hasMore bool, err error) {
-	var branch record.Branch
-	var afterIndex uint64
+	listing, err := c.readVerdictCursors(ctx, cursor, pollTimeout)
+	if err != nil || len(listing.cursors) == 0 {
+		return nil, false, err
+	}
+	after := listing.cursors[0] - 1
 	verdicts, err = invokeCertified(ctx, c, choosePreferred,
-		func(service serviceClient, pin *keyforgev1.Pin) (page *keyforgev1.ListVerdictsResponse, err error) {
-			if cursor > 0 {
-				current, err := requestBranch(ctx, service)
-				if err != nil {
-					return nil, err
-				}
-				afterIndex = current.FindAfterIndex(cursor)
-			}
-			page, branch, err = requestVerdicts(ctx, service, &keyforgev1.ListVerdictsRequest{
-				AfterLedgerIndex: afterIndex, PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin,
-			})
-			if err == nil && branch.FindAfterIndex(cursor) != afterIndex {
-				return nil, newVerificationError("the two responses for cursor %d name different recoveries", cursor)
-			}
-			return page, err
+		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse, error) {
+			return service.ListVerdicts(ctx,
+				&keyforgev1.ListVerdictsRequest{AfterLedgerIndex: after, PageSize: uint32(len(listing.cursors)), Pin: pin})
 		}, func(page *keyforgev1.ListVerdictsResponse, checkpoint *validity.CertifiedCheckpoint) ([]Verdict, error) {
-			hasMore = page.GetHasMore()
-			return c.verifyVerdictPage(afterIndex, page, checkpoint)
+			verdicts, err := c.verifyVerdictPage(record.GetCursorIndex(after), page, checkpoint)
+			if err == nil && !slices.EqualFunc(verdicts, listing.cursors, func(verdict Verdict, cursor uint64) bool {
+				return verdict.LedgerIndex == record.GetCursorIndex(cursor)
+			}) {
+				return nil, newVerificationError("the page lacks the verdicts that two replicas list after cursor %d", cursor)
+			}
+			return verdicts, err
 		})
 	for index := range verdicts {
-		verdicts[index].Cursor = branch.NewCursor(verdicts[index].LedgerIndex)
+		verdicts[index].Cursor = listing.cursors[index]
 	}
-	return verdicts, hasMore && len(verdicts) > 0, err
+	return verdicts, listing.hasMore, err
+}
+
+// verdictListing is a page of verdicts without their evidence.
+type verdictListing struct {
+	cursors []uint64
+	hasMore bool
+}
+
+// readVerdictCursors returns the page after cursor, on which two replicas agree if there are two endpoints.
+func (c *Client) readVerdictCursors(
+	ctx context.Context, cursor uint64, pollTimeout time.Duration,
+) (*verdictListing, error) {
+	requestPage := func(
+		ctx context.Context, service serviceClient, pin *keyforgev1.Pin,
+	) (*keyforgev1.ListVerdictsResponse, error) {
+		pin.Certified = false // That omits the evidence, and keeps the checkpoint.
+		return service.ListVerdicts(ctx, &keyforgev1.ListVerdictsRequest{AfterLedgerIndex: cursor,
+			PageSize: verdictPageSize, WaitMs: uint32(pollTimeout.Milliseconds()), Pin: pin})
+	}
+	convertPage := func(
+		page *keyforgev1.ListVerdictsResponse, _ uint64, _ *validity.CertifiedCheckpoint,
+	) (*verdictListing, error) {
+		listing := &verdictListing{hasMore: page.GetHasMore() || len(page.GetVerdicts()) > verdictPageSize}
+		for _, verdict := range page.GetVerdicts()[:min(len(page.GetVerdicts()), verdictPageSize)] {
+			listing.cursors = append(listing.cursors, verdict.GetCursor())
+		}
+		return listing, nil
+	}
+	findPage := func() *verdictListing {
+		return findJoinedPage(ctx, c, requestPage, convertPage, func(a, b *verdictListing) *verdictListing {
+			if a.hasMore != b.hasMore || !slices.Equal(a.cursors, b.cursors) {
+				return nil
+			}
+			return a
+		})
+	}
+	return repeatUntilConfirmed(ctx, c, "verdicts", findPage, func() (*verdictListing, error) {
+		page, err := invokePinned(ctx, c,
+			func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListVerdictsResponse, error) {
+				return requestPage(ctx, service, pin)
+			})
+		if err != nil {
+			return nil, err
+		}
+		return convertPage(page, 0, nil)
+	})
 }
 
 func (c *Client) verifyVerdictPage(

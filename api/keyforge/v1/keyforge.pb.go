@@ -1433,8 +1433,11 @@ type ListVerdictsRequest struct {
 	// 1 to 500. The default is 100.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// If no verdict matches, wait this long for one. At most 30000.
-	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	Pin           *Pin   `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Pin    *Pin   `protobuf:"bytes,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	// Return no verdict, and only the proof that a certified checkpoint extends pin. Like an export, that needs no read
+	// lease, so a disaster recovery may have replaced this ledger.
+	OnlyPinProof  bool `protobuf:"varint,5,opt,name=only_pin_proof,json=onlyPinProof,proto3" json:"only_pin_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1498,13 @@ func (x *ListVerdictsRequest) GetPin() *Pin {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *ListVerdictsRequest) GetOnlyPinProof() bool {
+	if x != nil {
+		return x.OnlyPinProof
+	}
+	return false
 }
 
 type ListVerdictsResponse struct {
@@ -2802,12 +2812,13 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\tadmission\x18\a \x01(\fH\x00R\tadmission\x88\x01\x01\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\x04R\x06cursorB\f\n" +
 	"\n" +
-	"_admission\"\x9d\x01\n" +
+	"_admission\"\xc3\x01\n" +
 	"\x13ListVerdictsRequest\x12,\n" +
 	"\x12after_ledger_index\x18\x01 \x01(\x04R\x10afterLedgerIndex\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\"\n" +
-	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\x95\x01\n" +
+	"\x03pin\x18\x04 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x12$\n" +
+	"\x0eonly_pin_proof\x18\x05 \x01(\bR\fonlyPinProof\"\x95\x01\n" +
 	"\x14ListVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.keyforge.v1.VerdictR\bverdicts\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +

@@ -355,6 +355,7 @@ type SignRequest struct {
 	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Required exactly if the tenant has an approval policy.
 	Approvals     *Approvals `protobuf:"bytes,6,opt,name=approvals,proto3" json:"approvals,omitempty"`
+	Pin           *Pin       `protobuf:"bytes,7,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +432,13 @@ func (x *SignRequest) GetApprovals() *Approvals {
 	return nil
 }
 
+func (x *SignRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
 type SignResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 64 bytes: RFC 8032 on Ed25519, BIP 340 on secp256k1, or r and a low s of ECDSA.
@@ -444,7 +452,9 @@ type SignResponse struct {
 	// For ECDSA: the parity of the nonce point's y, 0 or 1.
 	RecoveryId uint32 `protobuf:"varint,5,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	// For ECDSA: signature in ASN.1 DER.
-	Der           []byte `protobuf:"bytes,6,opt,name=der,proto3" json:"der,omitempty"`
+	Der []byte `protobuf:"bytes,6,opt,name=der,proto3" json:"der,omitempty"`
+	// Covers the record.
+	Ledger        *LedgerProof `protobuf:"bytes,7,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +527,13 @@ func (x *SignResponse) GetRecoveryId() uint32 {
 func (x *SignResponse) GetDer() []byte {
 	if x != nil {
 		return x.Der
+	}
+	return nil
+}
+
+func (x *SignResponse) GetLedger() *LedgerProof {
+	if x != nil {
+		return x.Ledger
 	}
 	return nil
 }
@@ -1430,7 +1447,7 @@ var File_keyforge_v1_spending_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\n" +
-	"\x1akeyforge/v1/spending.proto\x12\vkeyforge.v1\";\n" +
+	"\x1akeyforge/v1/spending.proto\x12\vkeyforge.v1\x1a\x18keyforge/v1/ledger.proto\";\n" +
 	"\x11SpendingSignature\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"4\n" +
@@ -1454,14 +1471,15 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x03(\fR\x05proof\x12>\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x1e.keyforge.v1.SpendingSignatureR\n" +
-	"signatures\"\x84\x02\n" +
+	"signatures\"\xa8\x02\n" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\fR\x04salt\x127\n" +
 	"\rhidden_tweaks\x18\x04 \x03(\v2\x12.keyforge.v1.TweakR\fhiddenTweaks\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x124\n" +
-	"\tapprovals\x18\x06 \x01(\v2\x16.keyforge.v1.ApprovalsR\tapprovals\"\xcc\x01\n" +
+	"\tapprovals\x18\x06 \x01(\v2\x16.keyforge.v1.ApprovalsR\tapprovals\x12\"\n" +
+	"\x03pin\x18\a \x01(\v2\x10.keyforge.v1.PinR\x03pin\"\xfe\x01\n" +
 	"\fSignResponse\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
@@ -1470,7 +1488,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x10certified_record\x18\x04 \x01(\fR\x0fcertifiedRecord\x12\x1f\n" +
 	"\vrecovery_id\x18\x05 \x01(\rR\n" +
 	"recoveryId\x12\x10\n" +
-	"\x03der\x18\x06 \x01(\fR\x03der\"Z\n" +
+	"\x03der\x18\x06 \x01(\fR\x03der\x120\n" +
+	"\x06ledger\x18\a \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"Z\n" +
 	"\x16AuthorizeExportRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\"<\n" +
 	"\x17AuthorizeExportResponse\x12!\n" +
@@ -1574,6 +1593,8 @@ var file_keyforge_v1_spending_proto_goTypes = []any{
 	(*AttestLinkResponse)(nil),         // 17: keyforge.v1.AttestLinkResponse
 	(*CancelEnrollmentRequest)(nil),    // 18: keyforge.v1.CancelEnrollmentRequest
 	(*CancelEnrollmentResponse)(nil),   // 19: keyforge.v1.CancelEnrollmentResponse
+	(*Pin)(nil),                        // 20: keyforge.v1.Pin
+	(*LedgerProof)(nil),                // 21: keyforge.v1.LedgerProof
 }
 var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	1,  // 0: keyforge.v1.Authorization.tweaks:type_name -> keyforge.v1.Tweak
@@ -1582,19 +1603,21 @@ var file_keyforge_v1_spending_proto_depIdxs = []int32{
 	2,  // 3: keyforge.v1.SignRequest.authorization:type_name -> keyforge.v1.Authorization
 	1,  // 4: keyforge.v1.SignRequest.hidden_tweaks:type_name -> keyforge.v1.Tweak
 	4,  // 5: keyforge.v1.SignRequest.approvals:type_name -> keyforge.v1.Approvals
-	2,  // 6: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
-	3,  // 7: keyforge.v1.GetSpendingKeyResponse.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
-	0,  // 8: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
-	0,  // 9: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
-	0,  // 10: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
-	3,  // 11: keyforge.v1.ReplaceSpendingKeyRequest.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
-	16, // 12: keyforge.v1.AttestLinkResponse.attestations:type_name -> keyforge.v1.LinkAttestation
-	0,  // 13: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 6: keyforge.v1.SignRequest.pin:type_name -> keyforge.v1.Pin
+	21, // 7: keyforge.v1.SignResponse.ledger:type_name -> keyforge.v1.LedgerProof
+	2,  // 8: keyforge.v1.AuthorizeExportRequest.authorization:type_name -> keyforge.v1.Authorization
+	3,  // 9: keyforge.v1.GetSpendingKeyResponse.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
+	0,  // 10: keyforge.v1.EnrollSpendingKeyRequest.identity:type_name -> keyforge.v1.SpendingSignature
+	0,  // 11: keyforge.v1.EnrollSpendingKeyRequest.credential:type_name -> keyforge.v1.SpendingSignature
+	0,  // 12: keyforge.v1.EnrollSpendingKeyRequest.predecessor:type_name -> keyforge.v1.SpendingSignature
+	3,  // 13: keyforge.v1.ReplaceSpendingKeyRequest.approval_policy:type_name -> keyforge.v1.ApprovalPolicy
+	16, // 14: keyforge.v1.AttestLinkResponse.attestations:type_name -> keyforge.v1.LinkAttestation
+	0,  // 15: keyforge.v1.CancelEnrollmentRequest.signature:type_name -> keyforge.v1.SpendingSignature
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_keyforge_v1_spending_proto_init() }
@@ -1602,6 +1625,7 @@ func file_keyforge_v1_spending_proto_init() {
 	if File_keyforge_v1_spending_proto != nil {
 		return
 	}
+	file_keyforge_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -17,6 +17,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
@@ -215,4 +216,18 @@ func TestResetByAnotherProcessDropsNoCheckpointOfTheAcceptedLedger(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestOverlappingProcessesLeaveExportsAvailableWithoutAReadLease(t *testing.T) {
+	s := startRestorableService(t)
+	lock := protocoltest.Require(fileio.LockFile(s.checkpointPath + ".lock")) // Delays both saves.
+	first, second := s.openProcess(t, client.Config{}), s.openProcess(t, client.Config{})
+	protocoltest.Require(first.CreateKey(t.Context(), "a", client.CreateOptions{}))
+	protocoltest.Require(second.CreateKey(t.Context(), "b", client.CreateOptions{}))
+	requireSuccess(t, errors.Join(lock.Close(), first.Close(), second.Close()))
+	s.leaseRefusal.Store(refusal.New(refusal.NoQuorum, "the lease has expired"))
+	s.requireResponse(t, "ListVerdicts", `{}`, "the lease has expired")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	requireSuccess(t, selectError(s.openProcess(t, client.Config{}).ExportKey(ctx, "a")))
 }

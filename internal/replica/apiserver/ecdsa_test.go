@@ -47,3 +47,46 @@ func TestMalformedECDSARequestIsRefusedBeforeItsRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestUnusableSchnorrTweakIsRefusedBeforeItsRecord(t *testing.T) {
+	service := startService(t).openService(t, "alice")
+	for _, c := range []struct {
+		group        group.Group
+		value        []byte
+		expectedText string
+	}{
+		{group.Ed25519Group, make([]byte, 32), "tweaks need a secp256k1 key"},
+		{group.Secp256k1Group, bytes.Repeat([]byte{0xff}, 32), "tweak 0"},
+		{group.Secp256k1Group, group.Secp256k1Group.NewScalar().Negate(
+			group.Secp256k1Group.NewScalar().SetUint64(1)).Append(nil), "to the identity"},
+	} {
+		for _, isHidden := range []bool{false, true} {
+			request := newSignRequest(c.group.NewPoint().MultiplyBase(c.group.NewScalar().SetUint64(1)).AppendPublic(nil))
+			if tweaks := []*keyforgev1.Tweak{{Value: c.value}}; isHidden {
+				request.HiddenTweaks = tweaks
+			} else {
+				request.Authorization.Tweaks = tweaks
+			}
+			// The backend, which would record the request, refuses it for another reason.
+			if _, err := service.Sign(t.Context(), request); getReason(err) != keyforgev1.Reason_REASON_INVALID_ARGUMENT ||
+				!strings.Contains(err.Error(), c.expectedText) {
+				t.Errorf("the error is %v, expected an invalid argument with %q", err, c.expectedText)
+			}
+		}
+	}
+}
+
+func newSignRequest(publicKey []byte) *keyforgev1.SignRequest {
+	signed := &keyforgev1.SpendingSignature{Key: make([]byte, 32), Value: make([]byte, 64)}
+	return &keyforgev1.SignRequest{Salt: make([]byte, 32),
+		Authorization: &keyforgev1.Authorization{PublicKey: publicKey, RequestId: make([]byte, 16), Signature: signed}}
+}
+
+func TestSignIsRefusedOnALedgerThatLacksItsPin(t *testing.T) {
+	request := newSignRequest(make([]byte, 32))
+	request.Pin = &keyforgev1.Pin{Size: 1, Root: make([]byte, 32)}
+	_, err := startService(t).openService(t, "alice").Sign(t.Context(), request)
+	if getReason(err) != keyforgev1.Reason_REASON_LEDGER_BEHIND {
+		t.Errorf("the error is %v, expected REASON_LEDGER_BEHIND", err)
+	}
+}

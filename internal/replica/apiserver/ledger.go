@@ -32,6 +32,14 @@ func (s *server) ListVerdicts(
 		return nil, refusal.New(refusal.InvalidArgument, "wait_ms is %d, expected at most %d", request.GetWaitMs(),
 			maxVerdictWait.Milliseconds())
 	}
+	if request.GetOnlyPinProof() {
+		view, err := s.readView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		proof, err := s.provePrefix(ctx, view, 0, request.GetPin())
+		return &keyforgev1.ListVerdictsResponse{Ledger: proof}, err
+	}
 	// The wait is sliced, so that a replica that loses its quorum fails the next read and the caller fails over.
 	for deadline := time.Now().Add(getResponseTimeout(ctx, wait)); ; {
 		view, err := s.readView(ctx)

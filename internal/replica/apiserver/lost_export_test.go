@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -107,6 +110,41 @@ func TestExportWithRecoveryDataContinuesOnAnotherReplica(t *testing.T) {
 				expected.Len())
 		}
 	})
+}
+
+func TestStreamIntoAFileStartsAgainOnAnotherReplica(t *testing.T) {
+	const earlierContent = "earlier content"
+	for _, isBackup := range []bool{false, true} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			path := filepath.Join(t.TempDir(), "file")
+			requireSuccess(t, os.WriteFile(path, []byte(earlierContent), 0o600))
+			file := protocoltest.Require(os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0))
+			defer file.Close()
+			s.issueGenerations("alice", 100)
+			s.loseExportingReplica()
+			var sizeAtLoss atomic.Int64
+			time.AfterFunc(4*time.Second, func() {
+				sizeAtLoss.Store(protocoltest.Require(file.Stat()).Size())
+				s.setConditions(nettest.Conditions{})
+			})
+			if isBackup {
+				requireSuccess(t, s.connectClient(t, s.getAdministratorName(), balancerAddress).BackUpReferee(t.Context(), file))
+			} else {
+				requireSuccess(t, s.connectClient(t, "alice", balancerAddress).StreamKeyFile(t.Context(), "v", file))
+			}
+			actual, isKept := bytes.CutPrefix(protocoltest.Require(os.ReadFile(path)), []byte(earlierContent))
+			var expected bytes.Buffer
+			if isBackup {
+				requireSuccess(t, writeSeededBackup(&expected, [32]byte(actual)))
+			} else {
+				requireSuccess(t, s.connectClient(t, "alice", s.endpoints[1]).StreamKeyFile(t.Context(), "v", &expected))
+			}
+			if !isKept || !bytes.Equal(actual, expected.Bytes()) || sizeAtLoss.Load() <= int64(len(earlierContent)) {
+				t.Errorf("the file had %d bytes at the loss, and has %d new ones, expected %d; it kept its content: %t",
+					sizeAtLoss.Load(), len(actual), expected.Len(), isKept)
+			}
+		})
+	}
 }
 
 func TestStreamsWithoutAFailoverFailWithTheirReplica(t *testing.T) {

@@ -145,6 +145,9 @@ func (s *server) limitCertification(ctx context.Context, wait func(context.Conte
 func (g outputGate) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
+		if listing, _ := request.Any().(*keyforgev1.ListVerdictsRequest); err == nil && listing.GetOnlyPinProof() {
+			return response, nil // It shows less than any of prefixProcedures.
+		}
 		if read, isRead := request.Any().(*keyforgev1.GetSpendingKeyRequest); isRead && read.GetAcceptUncertified() &&
 			err == nil {
 			return response, nil

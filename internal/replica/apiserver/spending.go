@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -123,6 +125,20 @@ func selectSignedBytes(request *keyforgev1.SignRequest, hiddenTweaks []frost.Twe
 	return protocol.PurposeSignECDSA, digest, err
 }
 
+// checkSchnorrTweaks refuses tweaks that no holder could apply, before the ledger records their authorization.
+func checkSchnorrTweaks(authorization *protocol.Authorization, hiddenTweaks []frost.Tweak) error {
+	tweaks := slices.Concat(hiddenTweaks, authorization.Tweaks)
+	if len(tweaks) == 0 || authorization.Purpose != protocol.PurposeSign {
+		return nil
+	}
+	point, err := group.Secp256k1Group.DecodePublicPoint(authorization.PublicKey)
+	if err != nil {
+		return fmt.Errorf("tweaks need a secp256k1 key, and public_key is not one: %w", err)
+	}
+	_, err = frost.NewKey(group.Secp256k1Group, []group.Point{point}, tweaks...)
+	return err
+}
+
 // Sign implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*keyforgev1.SignResponse, error) {
 	var salt protocol.Digest
@@ -146,6 +162,12 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		if err != nil {
 			return nil, err
 		}
+		if err := checkSchnorrTweaks(&body.Authorization, hiddenTweaks); err != nil {
+			return nil, refusal.New(refusal.InvalidArgument, "%v", err)
+		}
+		if _, err := s.checkPin(ctx, request.GetPin()); err != nil {
+			return nil, err
+		}
 		body.Approvals = approvals
 		body.Authorization.MessageDigest = protocol.ComputeMessageDigest(salt, message, hiddenTweaks...)
 		if err := s.checkVoidApprovals(body); err != nil {
@@ -161,7 +183,8 @@ func (s *server) Sign(ctx context.Context, request *keyforgev1.SignRequest) (*ke
 		if purpose == protocol.PurposeSignECDSA {
 			response.RecoveryId, response.Der = uint32(signed.RecoveryID), dkls.EncodeDER([64]byte(signed.Value))
 		}
-		return response, nil
+		response.Ledger, err = s.provePrefix(ctx, s.Backend.GetView(), signed.Record.Index+1, request.GetPin())
+		return response, err
 	}, serviceClient.Sign)
 }
 

@@ -22,8 +22,9 @@ const (
 	profileVariable = "KEYFORGE_PROFILE"
 	readTimeout     = 10 * time.Second
 	sessionTimeout  = 30 * time.Second
-	// ecdsaTimeout is the lifetime of an authorization. A key's first signature on a slow cluster can need minutes.
-	ecdsaTimeout = protocol.MaxAuthorizationLifetime / 2
+	// ecdsaTimeout leaves a minute of an authorization's lifetime for a retry with its request ID. A key's first signature
+	// on a slow cluster can need minutes.
+	ecdsaTimeout = protocol.MaxAuthorizationLifetime/2 - time.Minute
 	// keyCacheAnnotation marks a command that reads a key again after another one.
 	keyCacheAnnotation = "caches-keys"
 )

@@ -13,7 +13,7 @@ func TestOnlyAnECDSAKeyExtendsTheDefaultTimeout(t *testing.T) {
 		hasTimeoutFlag bool
 		expected       time.Duration
 	}{
-		{client.ECDSA, false, 5 * time.Minute}, {client.ECDSA, true, sessionTimeout}, {client.Schnorr, false, sessionTimeout},
+		{client.ECDSA, false, 4 * time.Minute}, {client.ECDSA, true, sessionTimeout}, {client.Schnorr, false, sessionTimeout},
 	} {
 		call := &clientInvocation{clientFlags: &clientFlags{timeout: sessionTimeout, hasTimeoutFlag: c.hasTimeoutFlag}}
 		_, progress, cancel := withProgressTimeout(t.Context(), call.timeout)
