@@ -269,7 +269,11 @@ func (p *checkpointPin) verifyCheckpoint(
 	digest := received.ComputeDigest(p.authority.GetAuthority().Genesis.ClusterID)
 	verified, isCached := p.verified.Get(digest)
 	if !isCached {
-		if verified, err = validity.VerifyCertifiedCheckpoint(p.authority, received, record.CertificationQuorum); err != nil {
+		verified, err = validity.VerifyCertifiedCheckpoint(p.authority, received, record.CertificationQuorum)
+		if err != nil && len(received.Approvals) == 1 {
+			return nil, newVerificationError("%w; a referee before protocol version 3 sends only one signature; %s", err,
+				upgradeAdvice)
+		} else if err != nil {
 			return nil, newVerificationError("%w", err)
 		}
 		p.verified.Add(digest, verified)

@@ -22,6 +22,8 @@ const (
 	maxRetryDelay = 250 * time.Millisecond
 	// minOutageDuration exceeds the time before a deadline in which replicas have too little of it to reach a quorum.
 	minOutageDuration = time.Second
+
+	upgradeAdvice = "`keyforge status` shows its protocol version, and docs/upgrading.md the upgrade"
 )
 
 // ErrClosed is returned by requests of a Client after Close.
@@ -127,10 +129,13 @@ func (s *retryState) handleFailure(
 			s.cause = fmt.Errorf("%w: its command has not exited", identity.ErrCertificateCommand)
 		}
 		return 0, s.explainTimeout(getContextError(ctx))
-	case isInternalError(err):
-		s.cause = err
+	case isInternalError(err) || connect.CodeOf(err) == connect.CodeUnimplemented:
+		if s.cause = err; !isInternalError(err) {
+			s.cause = fmt.Errorf("the referee runs an earlier release, which lacks this call (%w); %s", unwrapConnectError(err),
+				upgradeAdvice)
+		}
 		if s.internalErrorCount++; s.internalErrorCount == len(replicas.links) {
-			return 0, err
+			return 0, s.cause
 		}
 	case !apilink.IsConnectionError(err):
 		return 0, err

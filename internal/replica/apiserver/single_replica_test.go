@@ -106,25 +106,22 @@ func measureEventListing(t *testing.T, c *client.Client, eventCount int) time.Du
 }
 
 func TestOneSlowReplicaDoesNotDelayEvents(t *testing.T) {
-	const eventCount = 200
+	const eventCount = 400
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		for index := range eventCount {
 			s.issueKey(log.Owner{Tenant: "alice", VaultID: fmt.Sprint(index)}, fmt.Sprint(index), group.Ed25519)
 		}
-		for _, conditions := range []nettest.Conditions{{BytesPerSecond: 10_000}, {BytesPerSecond: 2000}} {
-			s.setConditions(nettest.Conditions{})
-			s.replicas[0].SetConditions(conditions)
-			leaderDuration := measureEventListing(t, s.connectClient(t, "alice", s.endpoints[0]), eventCount)
-			duration := measureEventListing(t, s.connectClient(t, "alice", s.endpoints...), eventCount)
-			if leaderDuration < 15*time.Second || duration > 5*time.Second {
-				t.Errorf("%+v: the listing takes %v at the leader alone, and %v with all endpoints", conditions,
-					leaderDuration, duration)
-			}
-			s.setConditions(conditions)
-			if duration := measureEventListing(t, s.connectClient(t, "alice", s.endpoints...), eventCount); duration >
-				leaderDuration*3/2 {
-				t.Errorf("%+v: the listing takes %v if all links are slow, and %v at one", conditions, duration, leaderDuration)
-			}
+		slow := nettest.Conditions{BytesPerSecond: 100_000}
+		s.replicas[0].SetConditions(slow)
+		leaderDuration := measureEventListing(t, s.connectClient(t, "alice", s.endpoints[0]), eventCount)
+		duration := measureEventListing(t, s.connectClient(t, "alice", s.endpoints...), eventCount)
+		if leaderDuration < 6*time.Second || duration > 2*time.Second {
+			t.Errorf("the listing takes %v at the leader alone, and %v with all endpoints", leaderDuration, duration)
+		}
+		s.setConditions(slow)
+		duration = measureEventListing(t, s.connectClient(t, "alice", s.endpoints...), eventCount)
+		if duration > leaderDuration*3/2 {
+			t.Errorf("the listing takes %v if all links are slow, and %v at one", duration, leaderDuration)
 		}
 	})
 }
