@@ -18,6 +18,7 @@ import (
 const (
 	tagComparator         = 1
 	tagLogNumber          = 2
+	tagNextFileNumber     = 3
 	tagLastSequenceNumber = 4
 )
 
@@ -32,6 +33,8 @@ type lastFlush struct {
 	// maxNextSequenceNumber is an upper bound of the first unflushed sequence number. It is exact
 	// after the flush in pebble.Open.
 	maxNextSequenceNumber uint64
+	// nextFileNumber exceeds the number of every table and blob file that the manifest names.
+	nextFileNumber uint64
 }
 
 func readLastFlush(fileSystem vfs.FS, path string) (flush lastFlush, err error) {
@@ -59,6 +62,7 @@ func readLastFlush(fileSystem vfs.FS, path string) (flush lastFlush, err error) 
 			return flush, fmt.Errorf("read %s: %w", path, err)
 		}
 		valueByTag := decodeEditHeader(edit)
+		flush.nextFileNumber = max(flush.nextFileNumber, valueByTag[tagNextFileNumber])
 		if number := valueByTag[tagLogNumber]; number != 0 {
 			flush.firstUnflushed, lastSequenceNumber = wal.NumWAL(number), 0
 		}

@@ -110,6 +110,9 @@ func openDatabase(directory string, settings *pebble.Options) (*pebble.DB, error
 	if err := verifyFiles(directory, settings); err != nil {
 		return nil, err
 	}
+	if err := removeUnusedFiles(settings.FS, directory); err != nil {
+		return nil, err
+	}
 	return pebble.Open(directory, settings)
 }
 
