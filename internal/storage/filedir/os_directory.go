@@ -20,6 +20,9 @@ type OSDirectory struct {
 	path string
 	// openFiles holds the files that were written last.
 	openFiles []openFile
+	// needsLock is set by Lock. lock is nil until that has succeeded.
+	needsLock bool
+	lock      io.Closer
 }
 
 type openFile struct {
@@ -40,18 +43,29 @@ func (d *OSDirectory) Close() {
 	d.openFiles = nil
 }
 
-// Lock keeps other processes out of the directory until unlock is called. It fails only with fileio.ErrLocked, because
-// the first write reports a directory that is not writable.
+// Lock keeps other processes out of the directory until unlock is called. It fails only with fileio.ErrLocked. After
+// any other failure, such as that of a full disk, each change fails until it gets the lock.
 func (d *OSDirectory) Lock() (unlock func(), err error) {
-	_ = fileio.CreateDirectory(d.path, 0o700)
-	lock, err := fileio.TryLockFile(d.getPath("lock"))
-	switch {
-	case errors.Is(err, fileio.ErrLocked):
+	d.needsLock = true
+	if err := d.acquireLock(); errors.Is(err, fileio.ErrLocked) {
 		return nil, fmt.Errorf("%s is %w", d.path, err)
-	case err != nil:
-		return func() {}, nil //nolint:nilerr // See above.
 	}
-	return func() { _ = lock.Close() }, nil
+	return func() {
+		if d.lock != nil {
+			_ = d.lock.Close() // The end of the process releases it too.
+		}
+		d.needsLock, d.lock = false, nil
+	}, nil
+}
+
+func (d *OSDirectory) acquireLock() (err error) {
+	if !d.needsLock || d.lock != nil {
+		return nil
+	}
+	if err = fileio.CreateDirectory(d.path, 0o700); err == nil {
+		d.lock, err = fileio.TryLockFile(d.getPath("lock"))
+	}
+	return err
 }
 
 // ListFiles implements Directory.
@@ -115,6 +129,9 @@ func (d *OSDirectory) TruncateFile(name string, size int64) error {
 func (d *OSDirectory) modifyFile(
 	name string, minSize int64, durability kv.Durability, modify func(*os.File) error,
 ) error {
+	if err := d.acquireLock(); err != nil {
+		return err
+	}
 	file, size, err := d.openForWrite(d.getPath(name), minSize == 0)
 	if err != nil {
 		return err
@@ -160,6 +177,9 @@ func (d *OSDirectory) openForWrite(path string, mayCreate bool) (file *os.File, 
 
 // RemoveFile implements Directory.
 func (d *OSDirectory) RemoveFile(name string) error {
+	if err := d.acquireLock(); err != nil {
+		return err
+	}
 	d.Close() // An open file would keep its disk space.
 	if err := os.Remove(d.getPath(name)); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
@@ -21,13 +22,34 @@ func TestTwoProcessesCannotShareADirectory(t *testing.T) {
 	directory := NewOSDirectory(filepath.Join(t.TempDir(), "log"))
 	unlock, err := directory.Lock()
 	requireSuccess(t, err)
-	if _, err := directory.Lock(); !errors.Is(err, fileio.ErrLocked) {
+	if _, err := NewOSDirectory(directory.path).Lock(); !errors.Is(err, fileio.ErrLocked) {
 		t.Errorf("the error of the second lock is %v, expected %v", err, fileio.ErrLocked)
 	}
 	unlock()
 	unlock, err = directory.Lock()
 	requireSuccess(t, err)
 	unlock()
+}
+
+func TestNothingChangesWhileTheLockFails(t *testing.T) {
+	directory := NewOSDirectory(t.TempDir())
+	defer directory.Close()
+	requireSuccess(t, directory.WriteFile("file", 0, []byte("ab"), kv.Sync))
+	requireSuccess(t, os.Symlink("lock", directory.getPath("lock")))
+	unlock, err := directory.Lock()
+	requireSuccess(t, err)
+	defer unlock()
+	for _, err := range []error{directory.WriteFile("file", 2, []byte("cd"), kv.Sync), directory.TruncateFile("file", 1),
+		directory.RemoveFile("file")} {
+		if !errors.Is(err, syscall.ELOOP) {
+			t.Errorf("a change has the error %v, expected that of the lock", err)
+		}
+	}
+	requireSuccess(t, os.Remove(directory.getPath("lock")))
+	requireSuccess(t, directory.WriteFile("file", 2, []byte("cd"), kv.Sync))
+	if _, err := NewOSDirectory(directory.path).Lock(); !errors.Is(err, fileio.ErrLocked) {
+		t.Errorf("after the write, another lock has the error %v, expected %v", err, fileio.ErrLocked)
+	}
 }
 
 func TestAppendFailsOnceItsOpenFileIsMovedOrShortened(t *testing.T) {

@@ -146,8 +146,9 @@ func (f lockedFile) Close() error {
 }
 
 func acquireLock(path string, operation int) (io.Closer, error) {
-	// Whoever owns FILE must be able to open FILE.lock.
-	file, err := openWithOwnerOf(selectOwnerReference(strings.TrimSuffix(path, ".lock")), path, os.O_RDONLY, 0o600)
+	// Whoever owns FILE must be able to open FILE.lock. NFS grants an exclusive lock only on a file that is open for
+	// writing.
+	file, err := openWithOwnerOf(selectOwnerReference(strings.TrimSuffix(path, ".lock")), path, os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
