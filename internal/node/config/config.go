@@ -60,8 +60,6 @@ type Referee struct {
 	DataDirectory string `toml:"data_directory" kind:"path" usage:"directory of the Raft log and the ledger"`
 	Listen        string `toml:"listen" usage:"HOST:PORT for links from other nodes"`
 	APIListen     string `toml:"api_listen" usage:"HOST:PORT for the client API"`
-	// MaxDisputes is only accepted, so that earlier files load.
-	MaxDisputes   uint   `toml:"max_disputes,omitempty" range:"1..100000" usage:"ignored"`
 	MinFreeDiskMB uint   `toml:"min_free_disk_mb,omitempty" range:"1..8796093022207" usage:"free space in MiB below which no session opens (default 1024)"`
 	MaxRaftLogMB  uint   `toml:"max_raft_log_mb,omitempty" range:"1..1073741824" usage:"Raft log in MiB that is kept for a replica that is down (default 4096)"`
 	KeepHistory   bool   `toml:"keep_history,omitempty" usage:"keep superseded generations, also once a recorded backup holds them"`

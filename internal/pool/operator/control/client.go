@@ -40,22 +40,22 @@ func NewClient(dataDirectory string) *Client {
 
 // GetStatus implements Service.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return c.fetchStatus(ctx, http.MethodGet, statusPath)
+	return fetchValue[Status](ctx, c, http.MethodGet, statusPath)
 }
 
 // RotateEpoch implements Service.
 func (c *Client) RotateEpoch(ctx context.Context) (*Status, error) {
-	return c.fetchStatus(ctx, http.MethodPost, epochsPath)
+	return fetchValue[Status](ctx, c, http.MethodPost, epochsPath)
 }
 
 // ReplayOutcomes implements Service.
 func (c *Client) ReplayOutcomes(ctx context.Context) (*Status, error) {
-	return c.fetchStatus(ctx, http.MethodPost, replayPath)
+	return fetchValue[Status](ctx, c, http.MethodPost, replayPath)
 }
 
 // ResetCheckpoint implements Service.
 func (c *Client) ResetCheckpoint(ctx context.Context) (*Status, error) {
-	return c.fetchStatus(ctx, http.MethodPost, resetPath)
+	return fetchValue[Status](ctx, c, http.MethodPost, resetPath)
 }
 
 // ExportShare implements Service.
@@ -88,21 +88,6 @@ func (c *Client) ListShares(ctx context.Context, visit func(Share) error) error 
 			return err
 		}
 	}
-}
-
-// fetchStatus overrides the status of an earlier release's daemon, which lacks KeyFileNeeded or clears it without
-// proof.
-func (c *Client) fetchStatus(ctx context.Context, method, path string) (*Status, error) {
-	status, err := fetchValue[Status](ctx, c, method, path)
-	if err != nil || status.KeyFileNeeded || status.FinalErasureCertified {
-		return status, err
-	}
-	status.KeyFileNeeded = true
-	if status.Membership == "retired" || status.Membership == "ejected" {
-		status.Reason = "this operator is " + status.Membership + "; keep the key file and its backups, because the " +
-			"daemon's release cannot prove that no key needs them: restart it on this release"
-	}
-	return status, nil
 }
 
 func fetchValue[T any](ctx context.Context, c *Client, method, path string) (*T, error) {
