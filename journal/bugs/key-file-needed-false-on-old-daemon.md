@@ -23,3 +23,7 @@ The daemon also sends `final_erasure_certified`. Without it, the control client 
 ## Cost
 
 A retired operator must run this release to get the permission.
+
+## Removed after 0.5.0
+
+The override and its test are deleted. Every daemon from 0.4.0 on sets the field itself, and `previous_program` runs only the previous release.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // pipeListener accepts in-memory connections, which allow virtual time.
@@ -200,4 +202,34 @@ func TestSlowUploadCompletes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites(t *testing.T) {
+	var writes sync.WaitGroup
+	writes.Add(2)
+	handle := func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch {
+		case request.Header.Get("If-None-Match") != "":
+			sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
+		case request.Method == http.MethodPut: // Neither write takes effect before both have arrived.
+			writes.Done()
+			writes.Wait()
+		case request.URL.Query().Has("list-type"):
+			sendListing(response)
+		default:
+			sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
+		}
+	}
+	results := make(chan error, 2)
+	for _, content := range []string{"first", "second"} {
+		bucket := openMockBucket(t, time.Minute, handle)
+		go func() { results <- bucket.CreateObject(t.Context(), "page", []byte(content)) }()
+	}
+	knownissue.Bug{Name: "two-writers-damage-bucket"}.ExpectFailure(t, func() error {
+		if errors.Join(<-results, <-results) == nil {
+			return errors.New("both creates have succeeded")
+		}
+		return nil
+	})
 }
