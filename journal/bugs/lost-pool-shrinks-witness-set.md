@@ -28,7 +28,7 @@ These fail without their part of the fix:
 - The tests in `ledger/witness_minimum_test.go`, except the one for a ledger that has no small set
 - `TestSelectionResumesAClusterThatWaitsForASmallSet`, `TestOnlyAnUpgradeIsSubmittedWithoutAReadBarrier` and `TestRestoreDoesNotEndInASmallSetOfVersion6`
 
-All of 40 seeds with `simulate --pool-change` failed before this fix and those of [the coverage warning](coverage-warning-ignores-later-sets.md) and [stale replicas](stale-replicas-need-retired-witnesses.md). `witnessmodel` finds the outage after two losses without the rule, and none in 83,968 states with it.
+All of 40 seeds with `simulate --pool-change` failed before this fix and those of [the coverage warning](coverage-warning-ignores-later-sets.md) and [stale replicas](stale-replicas-need-retired-witnesses.md). Afterwards, 1,292 such seeds and 1,023 default ones passed. `witnessmodel` finds the outage after two losses without the rule, and none in 83,968 states with it.
 
 The scripts `lost-pool-shrinks-witness-set`, `one-witness-holds-only-copy` and `last-resort-keeps-dead-witness-set` waited until all operators were lost, which no longer happens. Their ports wait for twice `lost_after` or more, and accept offline operators too. All three pass, and the first two still show the bug on 0.5.0.
 
