@@ -40,11 +40,11 @@ Two further faults showed on the way. A store with a first position and no segme
 
 `witnessmodel/start_test.go` has three correct witnesses and a liar, three entries, one rollback to any size, restarts, elections and any number of emptied stores. It visits 340,807 states, of which 72,864 have a ledger without an acknowledged entry, and none serves it. Without the rule for empty stores, which is the design of 0.5.0, it fails after 43,149 states, and without that for ledgers before the upgrade after 1,530. Removing any of five other rules fails too. The model assumes that each operator has pinned the first acknowledged entry.
 
-The simulation empties most stores beside absent ones during a rollback, and starts three seeds in 19 with an upgrade. Both faults yield a stale read without the fix.
+The simulation empties most stores beside absent ones during a rollback, and starts three seeds in 19 with an upgrade. Both faults yield a stale read without the fix. With it, seeds 1 to 1,700 pass, except that seed 1353 destroyed the disks before its upgrade was committed, where a restore must refuse. An early disaster now waits for the upgrade. That seed and 95 further disasters with an upgrade pass.
 
 ## Cost
 
-- **Availability.** If three replicas restart while fewer than X stores have a first position, the referee waits for the stores or for the last resort. Before, it resumed. No node can tell that state from the rollback. It occurred in 7 of seeds 1 to 500, whose faults empty stores and restart replicas within the same 30 s. The simulation now returns the deleted stores there, and only while fewer than three replicas have a confirmed ledger.
+- **Availability.** If three replicas restart while fewer than X stores have a first position, the referee waits for the stores or for the last resort. Before, it resumed. No node can tell that state from the rollback. It occurred 10 times in seeds 1 to 1,700, whose faults empty stores and restart replicas within the same 30 s. The simulation now returns the deleted stores there, and only while fewer than three replicas have a confirmed ledger.
 - A ledger of version 5 or earlier serves reads and backups only with a quorum of witnesses, which its selection needed anyway.
 - The first acknowledgement of a new cluster takes 10 message delays instead of 3, in virtual time. Later segments take the same steps as before, and their rate was not measured again.
 - A head report has 86 bytes instead of 51. No stored format has changed.

@@ -43,6 +43,7 @@ func (s *simulation) planDisaster() {
 // runDisaster destroys at least three disks of the replicas of a cluster under load, and recovers.
 func (s *simulation) runDisaster() {
 	if s.isEarly {
+		s.waitForUpgrade()
 		s.waitUntil("the witnesses have their first positions", func() error {
 			if count := s.countDamagedWitnesses(nil); count > s.getFaultLimit() {
 				return fmt.Errorf("%d have none or are faulty", count)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -37,7 +38,21 @@ func (s *simulation) isUpgraded() bool { return s.genesis.ProtocolVersion < prot
 
 func (s *simulation) scheduleUpgrade() {
 	if s.isUpgraded() {
-		s.clock.Schedule(0, func() { s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, nil) })
+		s.clock.Schedule(0, func() {
+			s.commitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion}, func() { s.hasSelectedVersion = true })
+		})
+	}
+}
+
+// waitForUpgrade returns once the selection is acknowledged. No restore can prove an earlier ledger complete.
+func (s *simulation) waitForUpgrade() {
+	if s.isUpgraded() {
+		s.waitUntil("the upgrade is acknowledged", func() error {
+			if !s.hasSelectedVersion {
+				return errors.New("the selection is pending")
+			}
+			return nil
+		})
 	}
 }
 

@@ -139,6 +139,8 @@ type simulation struct {
 	revoked   revocations
 	// These are set during those actions, of which one runs at a time.
 	isChangingAuthority, isReplacingNodeKey, isMovingNode bool
+	// hasSelectedVersion is set once the upgrade of a run that starts with one is acknowledged.
+	hasSelectedVersion bool
 	// isRecovering is set from a disaster or a fork until the administrators' procedure has ended.
 	isRecovering bool
 	// branches holds the longest ledger before each recovery, and the second one of a fork.
