@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // hideLaterRecords makes the leader answer every read from the present ledger.
@@ -89,6 +90,20 @@ func TestOneReplicaCannotHideAVerdict(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		requireSuccess(t, findFirstError(s.connectClient(t, "alice", s.endpoints...).WatchVerdicts(ctx, 0)))
+	})
+}
+
+func TestKnownIssueOneReplicaOmitsAKeyFromAListing(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.hideLaterRecords()
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+		knownissue.Bug{Name: "one-replica-decides-a-read"}.ExpectFailure(t, func() error {
+			for _, err := range s.connectClient(t, "alice", s.endpoints...).ListKeys(t.Context(), "") {
+				requireSuccess(t, err)
+				return nil
+			}
+			return errors.New("the listing lacks the issued key")
+		})
 	})
 }
 

@@ -1,0 +1,25 @@
+# JavaScript read one sequence for several replacements
+
+## Found by
+
+A model that tested Keyforge as a custodian would.
+
+## Symptom
+
+For a tenant with approvers, `sequence` in the audit's JSON was a number above 2^53.
+
+## Cause
+
+A link's sequence holds a policy epoch and a time, and `auditlog.Event` wrote it as a number.
+
+## Fix
+
+It is a decimal string, as in the API. So is `link_sequence` in the report of `keyforge-verify key`, which had the same fault.
+
+## Test
+
+`TestSequenceSurvivesADoublePrecisionParser` fails without the fix.
+
+## Cost
+
+A program that reads either field as a number must change.

@@ -1,0 +1,27 @@
+# `StreamKeyFile` and `BackUpReferee` failed with their replica
+
+## Found by
+
+A model that tested the failover of exports.
+
+## Symptom
+
+Both returned `ErrUnavailable` and a truncated file.
+
+## Cause
+
+Another replica writes other bytes, so it cannot continue the stream.
+
+## Fix
+
+If the output can seek and truncate, the client removes what it has written, and starts again on another replica.
+
+**Not fixed:** a pipe or a socket cannot take bytes back. A temporary file would cover them, but it would put a plaintext backup of any size into `$TMPDIR`, and write nothing until the end. A ledger export also still fails if its replica is lost and the others have pruned since. There was no attempt at that.
+
+## Test
+
+`TestStreamIntoAFileStartsAgainOnAnotherReplica` fails without the fix. `TestStreamsWithoutAFailoverFailWithTheirReplica` shows the remainder.
+
+## Cost
+
+The transferred part is repeated.
