@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func spliceStreams(chunkSize int, streams ...string) (string, error) {
@@ -42,4 +44,15 @@ func TestLedgerSplicerJoinsOnlyMatchingStreams(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueLedgerExportCannotMoveAcrossAPrune(t *testing.T) {
+	knownissue.Bug{Name: "export-fails-with-its-replica"}.ExpectFailure(t, func() error {
+		_, err := spliceStreams(8, `{"checkpoint":{"size":2}}`+"\naa\n",
+			`{"checkpoint":{"size":3},"prune_index":2}`+"\naa\nbb\ncc\n")
+		if err != nil && !errors.Is(err, errExportPruned) {
+			t.Fatal(err)
+		}
+		return err
+	})
 }

@@ -20,7 +20,7 @@ If the output can seek and truncate, the client removes what it has written, and
 
 ## Test
 
-`TestStreamIntoAFileStartsAgainOnAnotherReplica` fails without the fix. `TestStreamsWithoutAFailoverFailWithTheirReplica` shows the remainder.
+`TestStreamIntoAFileStartsAgainOnAnotherReplica` fails without the fix. `TestStreamsWithoutAFailoverFailWithTheirReplica` and `TestKnownIssueLedgerExportCannotMoveAcrossAPrune` show the remainder.
 
 ## Cost
 

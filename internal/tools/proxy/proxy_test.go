@@ -52,6 +52,7 @@ func TestAmbiguousRequestIsRefusedBeforeAnyCall(t *testing.T) {
 		{"CreateKey", `["v"]`, "expected a JSON object"},
 		{"CreateKey", `{"vault_id": 7}`, "cannot unmarshal number"},
 		{"CreateKey", strings.Repeat(" ", maxSmallRequestSize+1), "exceed this method's limit"},
+		{"CreateKey", strings.Repeat(" ", 1<<20), "exceed this method's limit"},
 		{"GetKey", `{"vault_id": "v", "address": "a"}`, "exactly one"},
 		{"Sign", `{"vault_id": "v"}`, "either message"},
 		{"Sign", `{"vault_id": "v", "message": "00", "digest": "00"}`, "either message"},

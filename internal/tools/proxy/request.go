@@ -20,18 +20,23 @@ const (
 	maxSmallRequestSize = 64 << 10
 	// maxLargeRequestSize is that of a request with a PSBT or with transactions.
 	maxLargeRequestSize = client.MaxRequestFileSize + maxSmallRequestSize
+	// maxDiscardedSize limits an oversize body that is read before its refusal.
+	maxDiscardedSize = 1 << 20
 
 	defaultPageSize = 100
 	maxPageSize     = 1000
 )
 
 func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
-	if request.ContentLength > maxSize {
-		return nil, fmt.Errorf("%d bytes exceed this method's limit of %d", request.ContentLength, maxSize)
-	}
 	controller := http.NewResponseController(writer)
 	if err := controller.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return nil, err
+	}
+	if request.ContentLength > maxSize {
+		if request.ContentLength <= maxDiscardedSize { // A caller that is still writing would see only a broken pipe.
+			_, _ = io.Copy(io.Discard, request.Body)
+		}
+		return nil, fmt.Errorf("%d bytes exceed this method's limit of %d", request.ContentLength, maxSize)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
 	return body, cmp.Or(err, controller.SetReadDeadline(time.Time{}))
