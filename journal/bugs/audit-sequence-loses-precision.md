@@ -18,8 +18,8 @@ It is a decimal string, as in the API. So is `link_sequence` in the report of `k
 
 ## Test
 
-`TestSequenceSurvivesADoublePrecisionParser` fails without the fix.
+`TestSequenceSurvivesADoublePrecisionParser` fails without the fix. `TestStoredExportsYieldTheSameReports` now requires the exact digits of each stored sequence as a string, and compares all other numbers without rounding.
 
 ## Cost
 
-A program that reads either field as a number must change.
+A program that reads either field as a number must change. A string only above 2^53 would spare tenants without approvers, but would break their programs on the day that they add one.

@@ -12,7 +12,9 @@ import (
 func compareOutput(subject string, actual, expected []byte) error {
 	var sequences [2][]any
 	for index, content := range [][]byte{actual, expected} {
-		for decoder := json.NewDecoder(bytes.NewReader(content)); decoder.More(); {
+		decoder := json.NewDecoder(bytes.NewReader(content))
+		decoder.UseNumber()
+		for decoder.More() {
 			var value any
 			if err := decoder.Decode(&value); err != nil {
 				return fmt.Errorf("%s: %w", subject, err)
@@ -30,6 +32,9 @@ func compareValues(path string, actual, expected any) error {
 		for field, value := range expected {
 			if field == "description" || field == "explanation" { // Their wording may change.
 				continue
+			}
+			if number, isNumber := value.(json.Number); isNumber && (field == "sequence" || field == "link_sequence") {
+				value = number.String() // Up to release 0.5.0, these were numbers that a double cannot hold.
 			}
 			if err := compareValues(path+"."+field, object[field], value); err != nil {
 				return err
