@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -21,6 +22,20 @@ type PinReport struct {
 	LinkSequence uint64 `json:"link_sequence,string"`
 	// ApprovalPolicy is that of the same link, or nil.
 	ApprovalPolicy *auditlog.ApprovalPolicy `json:"approval_policy,omitempty"`
+}
+
+// UnmarshalJSON also reads the reports that earlier releases have written.
+func (r *PinReport) UnmarshalJSON(content []byte) error {
+	type fields PinReport
+	decoded := struct {
+		*fields
+		LinkSequence json.Number `json:"link_sequence"`
+	}{fields: (*fields)(r)}
+	err := json.Unmarshal(content, &decoded)
+	if err == nil {
+		r.LinkSequence, err = auditlog.ParseSequence(decoded.LinkSequence)
+	}
+	return err
 }
 
 func (r *PinReport) String() string {

@@ -16,6 +16,8 @@ A link's sequence holds a policy epoch and a time, and `auditlog.Event` wrote it
 
 It is a decimal string, as in the API. So is `link_sequence` in the report of `keyforge-verify key`, which had the same fault.
 
+At first, the Go types then refused the JSON that earlier releases had written, which the compatibility tests showed. They now read both forms (`TestSequenceIsReadAsAStringOrANumber`).
+
 ## Test
 
 `TestSequenceSurvivesADoublePrecisionParser` fails without the fix. `TestStoredExportsYieldTheSameReports` now requires the exact digits of each stored sequence as a string, and compares all other numbers without rounding.

@@ -12,3 +12,13 @@ func TestSequenceSurvivesADoublePrecisionParser(t *testing.T) {
 		t.Errorf("the sequence is %#v, with error %v", fields["sequence"], err)
 	}
 }
+
+func TestSequenceIsReadAsAStringOrANumber(t *testing.T) {
+	for _, sequence := range []string{`"4611686018427387905"`, `4611686018427387905`} {
+		var event Event
+		err := json.Unmarshal([]byte(`{"kind":"replacement","sequence":`+sequence+`}`), &event)
+		if err != nil || event.Sequence != 1<<62+1 || event.Kind != KindReplacement {
+			t.Errorf("sequence %s yields %+v, with error %v", sequence, event, err)
+		}
+	}
+}
