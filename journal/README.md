@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. "The design" or "the plan" of an entry is what was intended before its code was written. Every review in these entries is by a language model. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds. [bugs/](bugs) has one file per fixed bug.
+Each file records one design decision: the problem, the options with their figures, and the wrong guesses. Figures belong to the commits that they name. "The design" or "the plan" of an entry is what was intended before its code was written. Every review in these entries is by a language model. The [manual](../README.md#documentation) describes today's product. A superseded entry says at its top which part no longer holds. [bugs/](bugs) has one file per bug, which says if it is still open.
 
 ## Protocol
 
@@ -123,6 +123,7 @@ Each file records one design decision: the problem, the options with their figur
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | [witness-writing](witness-writing.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [recovery-branches](recovery-branches.md) | How a recovery names its branch | [recovery-records](recovery-records.md) |
 | [cursors](cursors.md) | Resuming a listing across a recovery | [recovery-records](recovery-records.md) |
+| [two-replica-reads](two-replica-reads.md) | Verdicts and a missing vault need two replicas | |
 | [pending-shares](pending-shares.md) | Shares that exist before the client has the key | [witness-store](witness-store.md), [stored-shares](stored-shares.md) |
 | [stored-shares](stored-shares.md) | A key is acknowledged once its shares are stored | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md), [restore-from-witnesses](restore-from-witnesses.md) |
