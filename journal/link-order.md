@@ -33,6 +33,10 @@ ledger rule.
 A link with the current spending key is exempt from the comparison. After a last resort, a tenant may confirm its key
 under the restored policy before the operators have returned the lost approvers, and those must still come back.
 
+Two changes of one state share their epoch, so an epoch no longer identifies one policy. The first version missed that,
+and [a tie restored a removed approver](bugs/tied-link-restores-removed-approver.md). Holders now refuse another policy
+within their epoch, and the API a link that is dated before the last resort.
+
 ## The other signatures
 
 Each was read for what it does after a later change.
@@ -58,3 +62,4 @@ replacement voids them all.
 
 An operator that replays a ledger of version 6 with links out of time order takes the last link of each page of 64
 records. If a page ends between two such links, it keeps the first, and signs for that tenant again after the next link.
+So does one that [missed the second link until the upgrade](bugs/operator-refuses-version-6-link-after-upgrade.md).

@@ -50,6 +50,12 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 	return parsed, copySpendingSignature(parsed, source, name)
 }
 
+// isDatedBefore is false for a link without a time, and for a recordTime that is maxLinkClockLead or more ahead.
+func isDatedBefore(link *protocol.ChainLink, recordTime record.Timestamp) bool {
+	return link.GetTime() > 0 && link.GetTime() < uint64(recordTime.ToTime().Unix()) &&
+		time.Until(recordTime.ToTime()) < maxLinkClockLead
+}
+
 // checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.
 func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.ChainLink) error {
 	view, current := s.Backend.GetView(), chain.GetHighestLink()
@@ -64,11 +70,16 @@ func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.Ch
 		return err
 	}
 	// The current link may have waited for its signature, so its own time does not show when it took effect.
-	if recordTime := history.linkTime.ToTime(); link.GetTime() > 0 && link.GetTime() < uint64(recordTime.Unix()) &&
-		time.Until(recordTime) < maxLinkClockLead {
+	if isDatedBefore(link, history.linkTime) {
 		return refusal.New(refusal.Rejected, "link %d is dated before %s, when another link made %x the spending key; "+
 			"check this machine's clock and `keyforge spending-key status`, and repeat the request if it is still intended",
 			link.Sequence, history.linkTime, current.SpendingKey)
+	}
+	// Otherwise link could make the ledger reject a lost one with the same sequence, which the operators return.
+	if isDatedBefore(link, history.lossTime) {
+		return refusal.New(refusal.Rejected, "link %d is dated before the disaster recovery of %s; check this machine's "+
+			"clock and `keyforge spending-key status`, and repeat the request if it is still intended", link.Sequence,
+			history.lossTime)
 	}
 	if link.Policy == nil {
 		return nil

@@ -28,8 +28,15 @@ import (
 // selectVersionNow advances the virtual time to that of the fixture's records first.
 func (s *virtualService) selectVersionNow(version protocol.Version) {
 	time.Sleep(time.Until(ledgertest.Now))
-	signed := &record.SignedAction{Action: &record.SetProtocolVersion{Version: version},
-		Expiry: record.NewTimestamp(time.Now())}
+	s.commitActionNow(&record.SetProtocolVersion{Version: version})
+}
+
+func (s *virtualService) commitLastResortNow() {
+	s.commitActionNow(ledgertest.NewRecovery(s.fixture.GetView(), 1, true))
+}
+
+func (s *virtualService) commitActionNow(action record.Action) {
+	signed := &record.SignedAction{Action: action, Expiry: record.NewTimestamp(time.Now())}
 	signed.Approvals = ledgertest.SignAsQuorum(s.fixture.Genesis, signed.ComputeDigest(s.fixture.Genesis.ClusterID))
 	s.fixture.CommitCommand(state.NewCommand(time.Now(), signed))
 }
@@ -204,15 +211,54 @@ func TestPolicyChangeOutranksTheLinksThatALastResortHasLost(t *testing.T) {
 		time.Sleep(time.Hour)
 		lostLinks := []*protocol.ChainLink{s.prepareLink(t, "lost", nil), s.prepareLink(t, "lost", &threeApprovers)}
 		time.Sleep(time.Minute)
-		signed := &record.SignedAction{Action: ledgertest.NewRecovery(s.fixture.GetView(), 1, true),
-			Expiry: record.NewTimestamp(time.Now())}
-		signed.Approvals = ledgertest.SignAsQuorum(s.fixture.Genesis, signed.ComputeDigest(s.fixture.Genesis.ClusterID))
-		s.fixture.CommitCommand(state.NewCommand(time.Now(), signed))
+		s.commitLastResortNow()
 		change := s.prepareLink(t, "next", &twoApprovers)
 		for _, lost := range lostLinks {
 			if err := change.CheckTimeOrder(lost); err != nil || change.Sequence <= lost.Sequence {
 				t.Errorf("link %d does not outrank the lost link %d (%v)", change.Sequence, lost.Sequence, err)
 			}
+		}
+	})
+}
+
+func TestWithheldLinkDoesNotPreemptOneThatALastResortHasLost(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		withheld, lost := s.prepareLink(t, "spending", &threeApprovers), s.prepareLink(t, "next", &twoApprovers)
+		if withheld.Sequence != lost.Sequence {
+			t.Fatalf("the sequences are %d and %d, expected a tie", withheld.Sequence, lost.Sequence)
+		}
+		time.Sleep(time.Minute)
+		s.commitLastResortNow()
+		if s.submitLink(withheld) {
+			t.Fatal("the API accepts a link that is dated before the last resort")
+		}
+		s.fixture.CommitCommand(s.newLinkCommand(lost))
+		s.requireActiveKey(t, "next")
+		if !s.submitLink(s.prepareLink(t, "later", nil)) {
+			t.Fatal("the API refuses a replacement that was signed after the last resort")
+		}
+	})
+}
+
+// Replicas that report the other link of a tie make a replacement copy its policy.
+func TestHolderRefusesACopyOfATiedLinksPolicy(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		withheld := s.prepareLink(t, "spending", &threeApprovers)
+		if !s.submitLink(s.prepareLink(t, "next", &twoApprovers)) || s.getChain().Latest.Sequence != withheld.Sequence {
+			t.Fatalf("the highest link is %d, expected a tie with %d", s.getChain().Latest.Sequence, withheld.Sequence)
+		}
+		replacement := s.prepareLink(t, "later", nil)
+		copied := *replacement
+		copied.Policy = withheld.Policy
+		if s.isAcceptedByHolder(s.signLink(copied)) {
+			t.Error("a holder accepts other approvers within one policy epoch")
+		}
+		if !s.isAcceptedByHolder(replacement) || !s.isAcceptedByHolder(s.prepareLink(t, "later", &threeApprovers)) {
+			t.Error("a holder refuses a copy of its own policy, or a stated policy")
 		}
 	})
 }

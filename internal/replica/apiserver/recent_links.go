@@ -18,6 +18,8 @@ type linkHistory struct {
 	// barrierTime is that of the selection of protocol version 7 or of the latest lossy recovery, whichever is later.
 	// Links that the ledger lacks can have any earlier time.
 	barrierTime record.Timestamp
+	// lossTime is that of the latest lossy recovery, or 0.
+	lossTime record.Timestamp
 	// precedesRecovery is set if the tenant has signed no link after the latest lossy recovery. An enrollment does not
 	// count, because it may repeat the root of a lost chain with higher links.
 	precedesRecovery bool
@@ -29,6 +31,7 @@ type recentLinkIndex struct {
 	recovery    state.Recovery
 	nextIndex   uint64
 	barrierTime record.Timestamp
+	lossTime    record.Timestamp
 	// linkTimes and signedIndices hold the time of each tenant's last link, and the index of the last that it submitted.
 	linkTimes     map[string]record.Timestamp
 	signedIndices map[string]uint64
@@ -42,7 +45,7 @@ type tenantApprover struct{ tenant, key string }
 // addNewRecords requires the mutex.
 func (x *recentLinkIndex) addNewRecords(view *ledger.View) error {
 	if recovery := view.GetLatestRecovery(); x.linkTimes == nil || x.recovery != recovery {
-		x.recovery, x.nextIndex, x.barrierTime = recovery, 0, 0
+		x.recovery, x.nextIndex, x.barrierTime, x.lossTime = recovery, 0, 0, 0
 		x.linkTimes, x.signedIndices = make(map[string]record.Timestamp), make(map[string]uint64)
 		x.policies, x.removalTimes = make(map[string]*protocol.ApprovalPolicy), make(map[tenantApprover]record.Timestamp)
 	}
@@ -66,7 +69,7 @@ func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHis
 	err := x.addNewRecords(view)
 	// A link from before protocol version 6 does not say whether an operator returned it.
 	precedesRecovery := view.GetLatestLoss().Index > 0 && x.signedIndices[tenant] < view.GetWitnessBaseSize()
-	return linkHistory{x.linkTimes[tenant], x.barrierTime, precedesRecovery}, err
+	return linkHistory{x.linkTimes[tenant], x.barrierTime, x.lossTime, precedesRecovery}, err
 }
 
 // readRemovalTime returns the time of the last link that has removed approver from the policy of tenant, or 0.
@@ -82,7 +85,9 @@ func (x *recentLinkIndex) readRemovalTime(
 func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *record.Record) {
 	x.nextIndex = index + 1
 	selection := state.GetVersionSelection(entry.Body)
-	if index == view.GetLatestLoss().Index || selection != nil && selection.Version == protocol.Version7 {
+	if index == view.GetLatestLoss().Index {
+		x.barrierTime, x.lossTime = entry.Time, entry.Time
+	} else if selection != nil && selection.Version == protocol.Version7 {
 		x.barrierTime = entry.Time
 	}
 	body, isLink := entry.Body.(*record.ExtendChain)

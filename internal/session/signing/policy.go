@@ -140,7 +140,10 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 	case err != nil:
 		return err
 	case link.Sequence > known.Sequence:
-		if err := cmp.Or(link.CheckTimeOrder(&known), chain.VerifyLink(p.getClusterID())); err != nil {
+		if known.GetPolicyEpoch() > 0 { // Two stated policies can tie, and link may copy the other one.
+			err = link.CheckPolicyEpoch(&known)
+		}
+		if err := cmp.Or(err, link.CheckTimeOrder(&known), chain.VerifyLink(p.getClusterID())); err != nil {
 			return err
 		}
 		return p.StoreLink(rootDigest, &link)
