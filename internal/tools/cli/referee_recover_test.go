@@ -34,6 +34,9 @@ type stubReplica struct {
 	isStarting      atomic.Bool
 	hasRestarted    atomic.Bool
 	recoveryCount   atomic.Int64
+	// uncertifiedStatus and submittedLink belong to the methods for spending keys.
+	uncertifiedStatus atomic.Pointer[client.SpendingKeyStatus]
+	submittedLink     atomic.Pointer[keyforgev1.ReplaceSpendingKeyRequest]
 }
 
 func (r *stubReplica) GetStatus(

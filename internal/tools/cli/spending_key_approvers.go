@@ -76,10 +76,12 @@ func (c *clientInvocation) enrollApprovers(
 		return nil, command.NewUsageError("only the recovery key names approvers; pass it in --recovery-key, or create " +
 			"one with `keyforge spending-key create recovery.pem` if the tenant has none")
 	}
-	previous, err := c.client.GetSpendingKey(ctx)
-	if err == nil && previous.GetRecoveryKey() == "" {
-		err = c.checkChainLocation()
-	} else if errors.Is(err, client.ErrLedgerDiverged) { // A leak cannot wait for `key reconcile`.
+	previous, err := c.readStatusOrOutage(ctx, keys)
+	isOutage := errors.Is(err, errReadOutage)
+	switch {
+	case err == nil && previous.GetRecoveryKey() == "", isOutage && c.client.GetTrustedChain() == nil:
+		err = c.checkChainLocation() // This may be the first enrollment.
+	case isOutage, errors.Is(err, client.ErrLedgerDiverged): // A leak cannot wait for the witnesses or `key reconcile`.
 		err = nil
 	}
 	if err != nil {

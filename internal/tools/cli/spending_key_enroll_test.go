@@ -2,12 +2,22 @@ package cli
 
 import (
 	"bytes"
+	"context"
+	"crypto"
+	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
+
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
@@ -29,5 +39,57 @@ func TestFirstEnrollmentAdoptsNoLeftoverRecoveryKeySilently(t *testing.T) {
 	}
 	if key, err := call.selectDefaultRecoveryKey(path, &client.SpendingKeyStatus{RecoveryKey: "00"}); key == nil {
 		t.Errorf("the error is %v, expected that an enrolled tenant can repeat the command", err)
+	}
+}
+
+// GetSpendingKey answers as a replica does during an outage of the witnesses.
+func (r *stubReplica) GetSpendingKey(
+	ctx context.Context, request *keyforgev1.GetSpendingKeyRequest,
+) (*client.SpendingKeyStatus, error) {
+	if !request.GetAcceptUncertified() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return r.uncertifiedStatus.Load(), nil
+}
+
+// ReplaceSpendingKey stores request, and ends the command with an error that the client does not retry.
+func (r *stubReplica) ReplaceSpendingKey(
+	_ context.Context, request *keyforgev1.ReplaceSpendingKeyRequest,
+) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+	r.submittedLink.Store(request)
+	refused := connect.NewError(connect.CodeInvalidArgument, errors.New("the link has arrived"))
+	refused.AddDetail(protocoltest.Require(connect.NewErrorDetail(
+		&keyforgev1.ErrorDetail{Reason: keyforgev1.Reason_REASON_INVALID_ARGUMENT})))
+	return nil, refused
+}
+
+func TestReplacementWithApproversIsSentDuringAnOutage(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	call, replicas := startStubReplicas(t, 0, false)
+	call.settings.CheckpointFile, call.keyReader = "state", newKeyReader(newSpendingKeyEnrollCommand())
+	signers, encodedKeys := make(map[string]crypto.Signer), make(map[string]string)
+	for _, name := range []string{"leaked", "next", "recovery", "approver"} {
+		key := protocoltest.Require(generateSpendingKey("ed25519"))
+		protocoltest.Require(0, createKeyFiles(name, key))
+		signers[name] = key
+		encodedKeys[name] = hex.EncodeToString(protocoltest.Require(protocol.NewSpendingKey(key.Public())))
+	}
+	for _, replica := range replicas {
+		replica.uncertifiedStatus.Store(&client.SpendingKeyStatus{Tenant: "custody", SupportsRecoveryKey: true,
+			ActiveKey: encodedKeys["leaked"], FirstSpendingKey: encodedKeys["leaked"], RecoveryKey: encodedKeys["recovery"],
+			TenantSalt: protocol.Digest{1}.String()})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := call.enrollApprovers(ctx, "next", tenantKeys{recovery: signers["recovery"]},
+		&approverFlags{cmd: newSpendingKeyEnrollCommand(), paths: []string{"approver"}, quorum: 1})
+	if !slices.ContainsFunc(replicas, func(replica *stubReplica) bool {
+		link := replica.submittedLink.Load()
+		return hex.EncodeToString(link.GetSpendingKey()) == encodedKeys["next"] &&
+			slices.Equal(link.GetApprovalPolicy().GetApprovers(), []string{encodedKeys["approver"]})
+	}) {
+		t.Errorf("no replica has received a link with the new key and approver; the error is %v", err)
 	}
 }
