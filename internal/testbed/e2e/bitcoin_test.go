@@ -21,6 +21,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/tools/cluster"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
@@ -157,11 +158,29 @@ func (v *bitcoinVault) checkChangeOfClosingVault() {
 	v.runClient(sign...)
 }
 
+// forgeFirstPin returns shares, of which the first has the pin of the tenant's vault with vaultID.
+func (v *bitcoinVault) forgeFirstPin(shares []byte, vaultID string) []byte {
+	connection := protocoltest.Require(client.Open(v.profile))
+	defer connection.Close()
+	chain := connection.GetTrustedChain()
+	root := protocol.ChainRoot{Tenant: chain.Tenant, SpendingKey: []byte(chain.FirstSpendingKey),
+		RecoveryKey: []byte(chain.RecoveryKey)}
+	computePin := func(id string) []byte {
+		return []byte(protocol.ComputePin(protocol.SchemeSchnorr, protocol.DerivePinSalt(protocol.Digest(chain.Salt), id),
+			root.ComputeDigest(protocol.ClusterID(chain.ClusterID))).String())
+	}
+	if !bytes.Contains(shares, computePin("v")) {
+		v.Fatalf("no share has the computed pin %s", computePin("v"))
+	}
+	return bytes.Replace(shares, computePin("v"), computePin(vaultID), 1)
+}
+
 func (v *bitcoinVault) checkRescue(shares []byte, stopReferee func()) {
 	keyFile, outputPath := v.runClient("key", "get", "v", "--json"), filepath.Join(v.directory, "private.json")
 	keyPath, sharesPath := v.writeFile("key.json", keyFile), v.writeFile("shares.json", shares)
 	renamedPath := v.writeFile("renamed.json", bytes.Replace(keyFile, []byte(`"v"`), []byte(`"w"`), 1))
 	unpinnedPath := v.writeFile("unpinned.json", bytes.ReplaceAll(shares, []byte(`"pin":`), []byte(`"other":`)))
+	forgedPath := v.writeFile("forged.json", v.forgeFirstPin(shares, "w"))
 	childKey := protocoltest.Require(v.key.DerivePublicKey("m/0/17")).String()
 	// field is the one that must have the child's key. It is empty if the command must fail.
 	requireRescue := func(field, expectedOutput, profile string, arguments ...string) {
@@ -184,10 +203,13 @@ func (v *bitcoinVault) checkRescue(shares []byte, stopReferee func()) {
 	requireRescue("", "has no vault", v.otherProfile, sharesPath, "--key", keyPath)
 	requireRescue("children", "", v.profile, sharesPath, "--key", renamedPath)
 	requireRescue("children", "", v.profile, unpinnedPath, "--key", keyPath)
+	requireRescue("children", "", v.profile, forgedPath, "--key", renamedPath)
 	stopReferee()
 	const timeout = "--timeout=200ms"
 	requireRescue("", "pass that in --vault", v.profile, sharesPath, timeout)
 	requireRescue("", `vault "w"`, v.profile, sharesPath, "--vault", "w", timeout)
+	requireRescue("", `vault "w"`, v.profile, forgedPath, "--vault", "w", timeout)
+	requireRescue("children", "", v.profile, forgedPath, "--vault", "v", timeout)
 	requireRescue("children", "", v.profile, sharesPath, "--vault", "v", timeout)
 	requireRescue("children", "", v.profile, sharesPath, "--key", keyPath, timeout)
 	requireRescue("unverified", "compare", v.profile, unpinnedPath, "--key", keyPath, timeout)

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
-	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
@@ -67,10 +65,8 @@ func (p *rescueProfile) findKey(ctx context.Context) (*client.Key, error) {
 	return p.key, p.keyErr
 }
 
-func (p *rescueProfile) setChainCode(
-	ctx context.Context, file *privateKeyFile, vaultID string, shares []control.Share,
-) error {
-	extended, isVerified, err := p.deriveExtendedKey(ctx, vaultID, shares)
+func (p *rescueProfile) setChainCode(ctx context.Context, file *privateKeyFile, vaultID string) error {
+	extended, isVerified, err := p.deriveExtendedKey(ctx, vaultID, file.Pin)
 	if err != nil {
 		return err
 	}
@@ -80,20 +76,14 @@ func (p *rescueProfile) setChainCode(
 }
 
 // deriveExtendedKey derives the chain code from the tenant's salt and the vault's ID. Any pair of those yields one, so
-// isVerified is set only if a share's pin or the referee confirms the pair. vaultID may be empty.
+// isVerified is set only if pin or the referee confirms the pair. vaultID may be empty, and pin zero.
 func (p *rescueProfile) deriveExtendedKey(
-	ctx context.Context, vaultID string, shares []control.Share,
+	ctx context.Context, vaultID string, pin protocol.Digest,
 ) (_ *client.ExtendedKey, isVerified bool, _ error) {
 	claimed := &client.Key{VaultID: vaultID, Curve: client.Secp256k1, PublicKey: p.publicKey}
-	var pins []protocol.Digest
-	for _, share := range shares {
-		if share.Pin != (protocol.Digest{}) {
-			pins = append(pins, share.Pin)
-		}
-	}
-	isPinned := 2*len(pins) > len(shares)
+	isPinned := pin != protocol.Digest{}
 	var pinErr error
-	for _, pin := range slices.Compact(pins) {
+	if isPinned {
 		var extended *client.ExtendedKey
 		if extended, pinErr = p.connection.ExtendPinnedKey(claimed, pin[:]); pinErr == nil {
 			return extended, true, nil

@@ -109,7 +109,7 @@ wallets import one private key per address, which --path adds.`,
 		isExtensible := result.Curve.String() == client.Secp256k1
 		file := &privateKeyFile{Result: result, publicKey: publicKey, extended: extended, paths: childPaths}
 		if isExtensible && extended == nil && profile != nil {
-			if err := profile.setChainCode(cmd.Context(), file, *vaultID, shares); err != nil && len(childPaths) > 0 {
+			if err := profile.setChainCode(cmd.Context(), file, *vaultID); err != nil && len(childPaths) > 0 {
 				return fmt.Errorf("--path needs the key's chain code, or --descriptor: %w", err)
 			} else if err != nil {
 				cmd.PrintErrln("warning: cannot determine the key's chain code:", err)

@@ -31,6 +31,8 @@ type Result struct {
 	ShareCount int
 	// IsCheckedIndividually is set if each of them matches the commitments.
 	IsCheckedIndividually bool
+	// Pin is the one that more than half of them report, or zero. One of those holders is honest.
+	Pin protocol.Digest
 }
 
 // CombineShares returns the private key of publicKey from the newest generation that yields it. No field of shares is
@@ -158,11 +160,13 @@ func interpolateSharing(
 ) (*Result, error) {
 	var indices []int
 	var values []group.Scalar
+	pinCounts := make(map[protocol.Digest]int)
 	for _, share := range shares {
 		if value, isValid := decodeShare(g, share, commitments); !isValid {
 			reportInvalid(share)
 		} else if position := slices.Index(indices, share.Index); position < 0 {
 			indices, values = append(indices, share.Index), append(values, value)
+			pinCounts[share.Pin]++
 		} else if !values[position].Equal(value) {
 			return nil, fmt.Errorf("two different shares have index %d", share.Index)
 		}
@@ -176,6 +180,12 @@ func interpolateSharing(
 		return nil, fmt.Errorf("%d distinct shares do not yield the public key, so they are too few or one is invalid",
 			len(indices))
 	}
-	return &Result{Curve: g.GetID(), PrivateKey: privateKey.Append(nil), Generation: shares[0].Generation,
-		ShareCount: len(indices), IsCheckedIndividually: commitments != nil}, nil
+	result := &Result{Curve: g.GetID(), PrivateKey: privateKey.Append(nil), Generation: shares[0].Generation,
+		ShareCount: len(indices), IsCheckedIndividually: commitments != nil}
+	for pin, count := range pinCounts {
+		if 2*count > len(indices) {
+			result.Pin = pin
+		}
+	}
+	return result, nil
 }

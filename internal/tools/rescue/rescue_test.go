@@ -8,6 +8,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/control"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
 func TestCombineAcceptsSharesWhoseHoldersHaveNotSeenTheRecord(t *testing.T) {
@@ -39,6 +40,29 @@ func TestCombineAcceptsSharesWhoseHoldersHaveNotSeenTheRecord(t *testing.T) {
 				t.Errorf("%s, with commitments %t: result %+v, error %v; expected the key from 3 shares", name,
 					known != nil, result, err)
 			}
+		}
+	}
+}
+
+func TestMinorityOfHoldersDoesNotSelectThePin(t *testing.T) {
+	g := group.Secp256k1Group
+	polynomial := vss.Polynomial{g.NewScalar().SetUint64(7), g.NewScalar().SetUint64(20), g.NewScalar().SetUint64(300)}
+	var commitments Commitments
+	for _, point := range polynomial.Commit(g) {
+		commitments.Points = append(commitments.Points, point.AppendPublic(nil))
+	}
+	newShare := func(index int, pin protocol.Digest) control.Share {
+		return control.Share{PublicKey: commitments.Points[0], Curve: g.GetID(), Index: index, Pin: pin,
+			Share: polynomial.Evaluate(g, index).Append(nil)}
+	}
+	// The faulty holder repeats its share, and adds invalid ones and one of another generation.
+	faulty := slices.Repeat([]control.Share{newShare(1, protocol.Digest{2})}, 6)
+	faulty[3].Index, faulty[4].Index, faulty[5].Generation = 4, 5, 1
+	for _, expected := range []protocol.Digest{{1}, {}} {
+		shares := slices.Concat(faulty, []control.Share{newShare(2, expected), newShare(3, expected)})
+		result, err := CombineShares(commitments.Points[0], shares, &commitments, func(control.Share) {})
+		if err != nil || result.Pin != expected {
+			t.Errorf("result %+v, error %v; expected pin %s", result, err, expected)
 		}
 	}
 }
