@@ -50,9 +50,9 @@ func (s *server) checkVoidApprovals(request *record.SpendingRequest) error {
 			time.Until(removalTime.ToTime()) > maxLinkClockLead {
 			remaining = append(remaining, signed)
 		} else {
-			refused = refusal.New(refusal.Rejected, "approver %x was removed at %s, which voids its approval of every request "+
-				"that expires within %v of that; create a new request with the default lifetime", signed.Key, removalTime,
-				protocol.MaxApprovalLifetime)
+			refused = refusal.New(refusal.Rejected, "approver %x was removed, or restored after a disaster recovery, at %s, "+
+				"which voids its approval of every request that expires within %v of that; create a new request with the "+
+				"default lifetime", signed.Key, removalTime, protocol.MaxApprovalLifetime)
 		}
 	}
 	if refused == nil {

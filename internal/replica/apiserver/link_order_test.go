@@ -351,6 +351,14 @@ func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
 		enrollApprovers("next", threeApprovers)
 		requireResult(voided, "voids its approval")
 		requireResult(sufficient, errAdmitted.Error())
+		approvedAgain := createRequest("first", "third")
+		requireResult(approvedAgain, errAdmitted.Error())
+		// After a last resort, operators return only the highest link, and not a removal before it.
+		returned := *s.getChain().Latest
+		returned.Sequence = returned.ComputeNextEpochSequence(time.Now())
+		s.fixture.CommitCommand(s.newLinkCommand(s.signLink(returned)))
+		time.Sleep(time.Second)
+		requireResult(approvedAgain, "voids its approval")
 		requireResult(createRequest("first", "third"), errAdmitted.Error())
 	})
 }

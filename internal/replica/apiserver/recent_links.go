@@ -95,9 +95,13 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 		return
 	}
 	tenant, policy := body.Chain.Root.Tenant, body.Chain.GetHighestLink().Policy
-	if previous := x.policies[tenant]; previous != nil {
-		for _, approver := range slices.Concat(previous.Approvers, previous.RequiredApprovers) {
-			if policy == nil || !policy.HasApprover(approver) {
+	for _, listed := range []*protocol.ApprovalPolicy{x.policies[tenant], policy} {
+		if listed == nil {
+			continue
+		}
+		for _, approver := range slices.Concat(listed.Approvers, listed.RequiredApprovers) {
+			// Operators return only the highest link, so a lost one before it may have removed any approver.
+			if body.IsReturned || policy == nil || !policy.HasApprover(approver) {
 				x.removalTimes[tenantApprover{tenant, string(approver)}] = entry.Time
 			}
 		}
