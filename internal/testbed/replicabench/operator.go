@@ -16,7 +16,8 @@ const (
 )
 
 // outcomeFilter is the daemon.Middleware of an operator. It removes the outcomes from each batch, because precomputed
-// keys have no valid shares, and audits them in place of the operator. So the replicas serve as much as for real keys.
+// keys have no valid shares, and confirms and audits them in place of the operator. So the replicas serve as much as for
+// real keys.
 type outcomeFilter struct {
 	message.Handler
 	network  message.Sender
@@ -52,6 +53,13 @@ func (f *outcomeFilter) HandleMessage(from signature.PublicKey, received message
 		if batch.Request.StreamID == auditStreamID {
 			return
 		}
+		indices := listClaimIndices(batch)
+		if len(indices) > 0 {
+			for _, replica := range f.replicas {
+				f.network.Send(replica.Key, &message.ShareStorageReceipt{Indices: indices})
+			}
+		}
+		f.unauditedIndices = append(f.unauditedIndices, indices...)
 		f.auditBatch(from, batch)
 		batch.Claims, batch.BatchProof = nil, nil
 	}
@@ -63,12 +71,16 @@ type claimIndex uint64
 
 func (i *claimIndex) Transcode(c *wire.Codec) { wire.Uint(c, i) }
 
-func (f *outcomeFilter) auditBatch(source signature.PublicKey, batch *message.CertifiedOutcomeBatch) {
+func listClaimIndices(batch *message.CertifiedOutcomeBatch) (indices []uint64) {
 	for _, claim := range batch.Claims {
 		var index claimIndex
 		_ = wire.Decode(claim, &index) // The error is for the claim's other fields.
-		f.unauditedIndices = append(f.unauditedIndices, uint64(index))
+		indices = append(indices, uint64(index))
 	}
+	return indices
+}
+
+func (f *outcomeFilter) auditBatch(source signature.PublicKey, batch *message.CertifiedOutcomeBatch) {
 	for len(f.unauditedIndices) >= auditOutcomeCount {
 		known := f.unauditedIndices[:min(len(f.unauditedIndices), message.MaxAuditedOutcomeCount)]
 		f.auditCount++
