@@ -165,3 +165,19 @@ func TestWatchReportsAnOutageAndItsEnd(t *testing.T) {
 		}
 	})
 }
+
+// The replication layer's own timeout is as long, and says the same.
+func TestReadBarrierThatTimesOutSaysThatTheStateMayBeStale(t *testing.T) {
+	s := startService(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int32
+	s.onReadBarrier.Store(new(func(context.Context, int) error {
+		if attemptCount.Add(1) > 2*protocol.RefereeCount {
+			cancel()
+		}
+		return context.DeadlineExceeded
+	}))
+	_, err := s.openClient(t, "alice", client.Config{}).GetKey(ctx, "v")
+	requireError(t, err, client.ErrUnavailable, "cannot confirm that its state is current")
+}

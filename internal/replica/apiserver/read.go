@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
@@ -27,7 +28,7 @@ func (s *server) waitForReadBarrier(ctx context.Context) error {
 	defer cancel()
 	err := s.Backend.WaitForReadBarrier(limited)
 	if errors.Is(err, refusal.ErrNotLeader) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return s.newQuorumRefusal(errNoLeader)
+		return s.newQuorumRefusal(fmt.Errorf("%w, so this replica cannot confirm that its state is current", errNoLeader))
 	}
 	if err == nil {
 		recordPassedBarrier(ctx)

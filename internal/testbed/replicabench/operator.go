@@ -16,8 +16,8 @@ const (
 )
 
 // outcomeFilter is the daemon.Middleware of an operator. It removes the outcomes from each batch, because precomputed
-// keys have no valid shares, and confirms and audits them in place of the operator. So the replicas serve as much as for
-// real keys.
+// keys have no valid shares, and confirms and audits them in place of the operator. So the replicas serve as much as
+// for real keys.
 type outcomeFilter struct {
 	message.Handler
 	network  message.Sender
