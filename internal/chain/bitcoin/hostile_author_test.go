@@ -76,6 +76,8 @@ func TestDistantChangeIsLimitedToTheAmountOfDistantInputs(t *testing.T) {
 		}
 		if review, _, err := f.reviewPSBT(); err != nil || review.PaymentAmount != c.expectedPayment {
 			t.Errorf("%+v: the review is\n%s(%v)", c, review, err)
+		} else if !review.HasChange() {
+			t.Errorf("%+v: HasChange is false, although an output returns to the vault", c)
 		}
 	}
 }

@@ -36,6 +36,8 @@ type Review struct {
 	IsComplete bool `json:"complete"`
 	// Skipped is set only for a sweep that CreatePSBT has just returned.
 	Skipped *SkippedOutputs `json:"skipped,omitempty"`
+
+	hasOwnOutput bool
 }
 
 // Input is a spent output.
@@ -63,10 +65,8 @@ type Output struct {
 	UnverifiedChangePath string `json:"unverified_change_path,omitempty"`
 }
 
-// HasChange reports whether an output returns to the vault.
-func (r *Review) HasChange() bool {
-	return slices.ContainsFunc(r.Outputs, func(output Output) bool { return output.ChangePath != "" })
-}
+// HasChange reports whether an output returns to the vault, also one that counts as a payment because of its path.
+func (r *Review) HasChange() bool { return r.hasOwnOutput }
 
 // InputRequest is a signature that a PSBT needs from the vault.
 type InputRequest struct {
@@ -223,6 +223,7 @@ func (w *Wallet) reviewOutputs(p *PSBT, requests []InputRequest, inputAmount Amo
 	if review.Fee = inputAmount - outputAmount; review.Fee < 0 {
 		return fmt.Errorf("the outputs sum to %s, and the inputs to only %s", outputAmount, inputAmount)
 	}
+	review.hasOwnOutput = len(ownOutputs) > 0
 	w.markChange(ownOutputs, requests, review.Inputs)
 	for _, output := range review.Outputs {
 		if output.ChangePath == "" {
