@@ -27,15 +27,31 @@ const uncertifiedText = "REASON_TOO_FEW_OPERATORS"
 // startServiceWithoutWitnesses has alice's vaults "a" and "b", of which only the first is certified.
 func startServiceWithoutWitnesses(t *testing.T) *service {
 	s := startService(t)
-	s.issueKey(log.Owner{Tenant: "alice", VaultID: "a"}, "a", group.Ed25519)
-	s.witnessedView.Store(s.fixture.GetView())
-	s.issueKey(log.Owner{Tenant: "alice", VaultID: "b"}, "b", group.Ed25519)
+	s.issueCertifiedAndUncertifiedKeys()
 	return s
 }
 
-func TestVaultReadsWaitOnlyForTheRecordsThatTheyShow(t *testing.T) {
+func (s *service) issueCertifiedAndUncertifiedKeys() {
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "a"}, "a", group.Ed25519)
+	s.witnessedView.Store(s.fixture.GetView())
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "b"}, "b", group.Ed25519)
+}
+
+func TestDepositAddressWaitsForTheEnrollment(t *testing.T) {
 	s := startServiceWithoutWitnesses(t)
 	s.enrollAlice()
+	const request = `{"vault_id":"a","chain":"solana"}`
+	s.requireResponse(t, "GetAddress", request, uncertifiedText)
+	s.witnessedView.Store(nil)
+	s.requireResponse(t, "GetAddress", request, `"address"`)
+}
+
+func TestVaultReadsWaitOnlyForTheRecordsThatTheyShow(t *testing.T) {
+	s := startService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"),
+		deriveSigner("spending"), nil))
+	s.issueCertifiedAndUncertifiedKeys()
 	s.isPoolUnreachable.Store(true)
 	// No request has a pin, so no response carries a checkpoint.
 	requestVault := func(vaultID string, isCertified bool) {

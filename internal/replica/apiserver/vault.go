@@ -128,6 +128,10 @@ func (s *server) GetAddress(
 	if refused := apilink.FindDepositRefusal(status); err == nil && refused != nil {
 		return nil, refused
 	}
+	// A pin follows the enrollment in the ledger. Otherwise any entry may be the one that lets the tenant spend.
+	if err == nil && (vault.Pin == protocol.Digest{} || vault.view.GetLatestLoss().Index > 0) {
+		err = s.certifyLedger(ctx)
+	}
 	return response, err
 }
 
