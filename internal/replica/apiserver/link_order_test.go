@@ -6,6 +6,8 @@ import (
 	"crypto"
 	"errors"
 	"net/http"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // selectVersionNow advances the virtual time to that of the fixture's records first.
@@ -360,5 +363,34 @@ func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
 		time.Sleep(time.Second)
 		requireResult(approvedAgain, "voids its approval")
 		requireResult(createRequest("first", "third"), errAdmitted.Error())
+	})
+}
+
+func TestKnownIssueExtendedExpiryOutlastsAnImmediateRemoval(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("spending"), threeApprovers, recoveryKey))
+		s.issueTenantKey("alice", "vault")
+		created := protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
+			client.RequestContent{Message: []byte("payment")}))
+		expiry := time.Now().Add(client.MaxRequestLifetime + 2*time.Minute).UTC().Format(time.RFC3339)
+		request := protocoltest.Require(client.ParseSignatureRequest(regexp.MustCompile(`"expiry": ?"[^"]+"`).
+			ReplaceAll(created.Encode(), []byte(`"expiry": "`+expiry+`"`))))
+		for _, approver := range []string{"first approver", "third approver"} {
+			requireSuccess(t, request.Approve(deriveSigner(approver)))
+		}
+		for _, policy := range []client.ApprovalPolicy{twoApprovers, threeApprovers} {
+			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), policy, recoveryKey))
+		}
+		time.Sleep(time.Hour)
+		knownissue.Bug{Name: "extended-expiry-outlasts-removal"}.ExpectFailure(t, func() error {
+			_, err := host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"), client.PSBTOptions{})
+			if err != nil && strings.Contains(err.Error(), errAdmitted.Error()) {
+				return errors.New("the API counts an approval from before the removal of its approver")
+			}
+			requireError(t, err, client.ErrConflict, "voids its approval")
+			return nil
+		})
 	})
 }
