@@ -22,6 +22,8 @@ The host check compares the file with memory every 5 s, and once more when an op
 - A missing file is written again only while the daemon holds an epoch, so a retired operator's owner can destroy it.
 - A file that lacks only earlier epochs is restored without a warning, because a second process with the same file erases them a moment earlier.
 
+The first version also created a missing file, and restored every epoch at each check. That [leaked secrets](restored-key-file-leaks-secrets.md), and the last two points no longer hold.
+
 ## Test
 
 `TestSecretsInMemorySurviveEachDefectOfTheKeyFile`, `TestKeyFileWithOtherSecretsIsNeitherAdoptedNorOverwritten`, `TestErasedSecretsAndDestroyedKeyFileAreNotRestored` and `TestOtherRolesReportADamagedKeyFileUntilItIsRestored` fail with the earlier check and update. `TestCheckNamesEachShortageUntilItEnds` now uses a valid key file, since other bytes count as damage.

@@ -30,21 +30,24 @@ func (m *Monitor) checkKeyFile() (shortages []Shortage) {
 		}
 		return shortages
 	}
-	if errors.Is(difference, fs.ErrNotExist) && !m.keyFile.HasEpochs() {
+	isMissing := errors.Is(difference, fs.ErrNotExist)
+	if isMissing && !m.keyFile.HasEpochs() {
 		return nil // The owner of a retired operator destroys the file.
 	}
 	var err error
 	// Only a write shows whether a file can be replaced, so a success is not repeated.
 	if difference != nil || !m.isKeyFileReplaceable.Load() {
-		_, err = m.UpdateKeyFile(func(*identity.KeyFile) error { return nil })
+		err = m.keyFile.RestoreKeyFile()
+		m.isKeyFileReplaceable.Store(err == nil)
 	}
-	if err != nil && !errors.Is(err, identity.ErrKeyFileMismatch) {
+	if err != nil && !isMissing && !errors.Is(err, identity.ErrKeyFileMismatch) {
 		addShortage(message.HostKeyFile, "%v; the operator cannot rotate or erase its secrets until the key file is in "+
 			"a writable directory and is not a mount point itself, and any key_wrap_command works", err)
 	}
 	if cause := m.keyFile.GetRepairCause(); err != nil && difference != nil {
 		addShortage(message.HostKeyFileContent, "do not stop the daemon, whose memory may hold the only copy of a secret: "+
-			"%v; move any file at %s away and keep it, and the daemon writes a new one", err, path)
+			"%v; unless a volume is unmounted or a second copy runs, move any file at %s away, keep it, and create an empty "+
+			"file there, which the daemon fills", err, path)
 	} else if cause != nil {
 		addShortage(message.HostKeyFileContent, "the daemon has restored the key file %s from its memory (%v): find the "+
 			"cause, back the file up, and restart the daemon to clear this warning", path, cause)

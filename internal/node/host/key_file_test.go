@@ -72,8 +72,8 @@ func addThirdEpoch(keys *identity.KeyFile) error {
 
 func TestSecretsInMemorySurviveEachDefectOfTheKeyFile(t *testing.T) {
 	for defect, injectFault := range map[string]func(*keyFileFixture){
-		"is damaged": func(f *keyFileFixture) { f.requireSuccess(os.Truncate(f.path, 9)) },
-		"is missing": func(f *keyFileFixture) { f.requireSuccess(os.Remove(f.path)) },
+		"is damaged":      func(f *keyFileFixture) { f.requireSuccess(os.Truncate(f.path, 9)) },
+		"file is damaged": func(f *keyFileFixture) { f.requireSuccess(os.Truncate(f.path, 0)) },
 		"lacks epochs [2]": func(f *keyFileFixture) {
 			f.writeKeys(&identity.KeyFile{SigningKey: f.keys.SigningKey, Epochs: f.keys.Epochs[:1]})
 		},
@@ -110,8 +110,44 @@ func TestKeyFileWithOtherSecretsIsNeitherAdoptedNorOverwritten(t *testing.T) {
 			t.Fatal("the other secrets were overwritten")
 		}
 		f.requireSuccess(os.Rename(f.path, f.path+".other"))
+		f.requireSuccess(os.WriteFile(f.path, nil, 0o600))
 		f.requireWarning("has restored the key file")
 		f.requireEpochs(1, 2)
+	}
+}
+
+func TestMissingKeyFileIsReportedAndNotCreated(t *testing.T) {
+	f := newKeyFileFixture(t, true, 1, 2)
+	mountPoint, volume := filepath.Dir(f.path), filepath.Join(t.TempDir(), "volume")
+	f.requireSuccess(os.Rename(mountPoint, volume))
+	f.requireSuccess(os.Mkdir(mountPoint, 0o700))
+	f.requireWarning("do not stop the daemon")
+	if _, err := f.UpdateKeyFile(addThirdEpoch); !errors.Is(err, identity.ErrKeyFileNotReplaced) {
+		t.Fatalf("UpdateKeyFile returned %v, expected an error that the operator retries", err)
+	}
+	f.requireSuccess(os.Remove(mountPoint)) // This requires an empty directory.
+	f.requireSuccess(os.Rename(volume, mountPoint))
+	f.requireWarning("")
+
+	f.requireSuccess(os.Remove(f.path))
+	f.requireWarning("create an empty file")
+	f.requireSuccess(os.WriteFile(f.path, nil, 0o600))
+	f.requireWarning("has restored the key file")
+	f.requireEpochs(1, 2)
+}
+
+func TestCheckDoesNotRestoreEpochsThatASecondCopyMayHaveErased(t *testing.T) {
+	for _, remaining := range [][]uint32{{2}, {4}, {1, 4}, nil} {
+		f := newKeyFileFixture(t, true, 1, 2)
+		f.writeKeys(&identity.KeyFile{SigningKey: f.keys.SigningKey, Epochs: listEpochSecrets(remaining...)})
+		for range 2 {
+			f.requireWarning("a second copy of the operator may have erased")
+			f.requireEpochs(remaining...)
+		}
+		keys := protocoltest.Require(f.UpdateKeyFile(func(*identity.KeyFile) error { return nil }))
+		if len(keys.Epochs) < 2 || !slices.Equal(keys.Epochs[:2], f.keys.Epochs) {
+			t.Fatalf("an update of a file with epochs %v has discarded a secret in memory", remaining)
+		}
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 )
@@ -80,8 +78,8 @@ func (g *KeyFileGuard) GetRepairCause() error {
 }
 
 // mergeContent returns the secrets of both content and memory, and what content lacks. It fails if a write of them
-// could destroy a secret that only content has.
-func (g *KeyFileGuard) mergeContent(content []byte) (merged *KeyFile, defect, err error) {
+// could destroy a secret that only content has, or, if keepsErasures is set, undo another process's erasure.
+func (g *KeyFileGuard) mergeContent(content []byte, keepsErasures bool) (merged *KeyFile, defect, err error) {
 	plaintext, defect := g.wrapper.unwrapContent(content)
 	if errors.Is(defect, errWrapCommand) || defect != nil && g.wrapper.UnwrapCommand == "" {
 		return nil, nil, defect
@@ -91,25 +89,29 @@ func (g *KeyFileGuard) mergeContent(content []byte) (merged *KeyFile, defect, er
 	if defect != nil {
 		return g.held.cloneKeys(), errors.New("the file is damaged"), nil
 	}
+	// An erasure leaves a later epoch, or none once the operator has left the pool.
+	isOlder := len(merged.Epochs) > 0 && merged.getLatestEpoch() < g.held.getLatestEpoch()
 	added, conflicting, err := merged.MergeEpochs(g.held)
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%w: %w", ErrKeyFileMismatch, err)
 	case len(conflicting) > 0:
 		return nil, nil, fmt.Errorf("%w: it has other secrets for epochs %v", ErrKeyFileMismatch, conflicting)
-	// Another process with the same file may have erased the earliest epochs first, which is no defect.
-	case slices.Contains(added, g.getLatestEpoch()):
+	case len(added) > 0 && !isOlder && keepsErasures:
+		return nil, nil, fmt.Errorf("%w: it lacks epochs %v, which a second copy of the operator may have erased",
+			ErrKeyFileMismatch, added)
+	case slices.Contains(added, g.held.getLatestEpoch()):
 		defect = fmt.Errorf("the file lacks epochs %v", added)
 	}
 	return merged, defect, nil
 }
 
-// getLatestEpoch returns the highest epoch in memory, or 0.
-func (g *KeyFileGuard) getLatestEpoch() uint32 {
-	if len(g.held.Epochs) == 0 {
+// getLatestEpoch returns the highest epoch, or 0.
+func (k *KeyFile) getLatestEpoch() uint32 {
+	if len(k.Epochs) == 0 {
 		return 0
 	}
-	return g.held.Epochs[len(g.held.Epochs)-1].Epoch
+	return k.Epochs[len(k.Epochs)-1].Epoch
 }
 
 // CheckKeyFile returns nil if the file holds exactly the secrets in memory.
@@ -140,51 +142,43 @@ func (g *KeyFileGuard) CheckKeyFile() error {
 }
 
 // UpdateKeyFile is KeyWrapper.UpdateKeyFile, except that update also receives the epochs that the file has lost. Every
-// error wraps ErrKeyFileNotReplaced, because a daemon that stopped would lose those.
+// error wraps ErrKeyFileNotReplaced, because a daemon that stopped would lose those. It never creates a missing file,
+// whose directory may be the mount point of an absent volume.
 func (g *KeyFileGuard) UpdateKeyFile(update func(*KeyFile) error) (*KeyFile, error) {
+	return g.writeKeyFile(update, false)
+}
+
+// RestoreKeyFile is UpdateKeyFile without a change. It fails if another process may have erased epochs.
+func (g *KeyFileGuard) RestoreKeyFile() error {
+	_, err := g.writeKeyFile(func(*KeyFile) error { return nil }, true)
+	return err
+}
+
+func (g *KeyFileGuard) writeKeyFile(update func(*KeyFile) error, keepsErasures bool) (*KeyFile, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var keys *KeyFile
 	var written []byte
-	wasMissing, err := g.createMissingFile()
 	var defect error
-	if err == nil {
-		err = replaceKeyFile(g.path, func(path string) ([]byte, error) {
-			content, err := readStoredKeyFile(path)
-			if err != nil {
-				return nil, fmt.Errorf("%w: %w", ErrKeyFileMismatch, err)
-			}
-			if keys, defect, err = g.mergeContent(content); err != nil {
-				return nil, err
-			}
-			if err := update(keys); err != nil {
-				return nil, err
-			}
-			written, err = g.wrapper.encodeKeyFile(keys)
-			return written, err
-		})
-	}
+	err := replaceKeyFile(g.path, func(path string) ([]byte, error) {
+		content, err := readStoredKeyFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrKeyFileMismatch, err)
+		}
+		if keys, defect, err = g.mergeContent(content, keepsErasures); err != nil {
+			return nil, err
+		}
+		if err := update(keys); err != nil {
+			return nil, err
+		}
+		written, err = g.wrapper.encodeKeyFile(keys)
+		return written, err
+	})
 	if errors.Is(err, ErrKeyFileNotReplaced) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrKeyFileNotReplaced, err)
 	}
-	if wasMissing {
-		defect = errors.New("the file is missing")
-	}
 	g.held, g.heldDigest, g.repairCause = keys.cloneKeys(), sha256.Sum256(written), cmp.Or(defect, g.repairCause)
 	return keys, nil
-}
-
-// createMissingFile creates an empty file, also behind a symbolic link. Without an epoch in memory it does not, since
-// the owner may have destroyed the file as `operator status` asks.
-func (g *KeyFileGuard) createMissingFile() (wasMissing bool, _ error) {
-	if _, err := os.Stat(g.path); !errors.Is(err, fs.ErrNotExist) || len(g.held.Epochs) == 0 {
-		return false, nil
-	}
-	file, err := os.OpenFile(g.path, os.O_CREATE|os.O_WRONLY, 0o600)
-	if err != nil {
-		return true, err
-	}
-	return true, file.Close()
 }
