@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -153,6 +154,8 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 			f.sendFromReplica(replica, batch)
 		} else if received.Audit == nil {
 			f.answerPoll(replica, received.OutcomeRequest, f.loop.Now()+message.OutcomePollTimeout)
+		} else if received.Audit.Limit == math.MaxInt64 {
+			f.answerPoll(replica, received.OutcomeRequest, f.loop.Now())
 		} else if received.Audit.Limit <= uint64(len(f.outcomes)) {
 			f.sendFromReplica(replica, f.newBatch(received.OutcomeRequest, received.Audit.Limit, received.Audit.KnownIndices))
 		}

@@ -35,6 +35,9 @@ func (n *Node) handleStorageQuery(replica int, query *message.ShareStorageQuery)
 			receipt.Indices = append(receipt.Indices, key.Index)
 		case key.Index > n.shares.GetProgress().Cursor:
 			n.stream.hedgeRequest(replica)
+			if entry == nil {
+				n.stream.requestLookahead(key.Index)
+			}
 		}
 	}
 	if len(receipt.Indices) > 0 {

@@ -54,6 +54,7 @@ type outcomeStream struct {
 
 	historySize historySize
 	streamRelay
+	lookahead
 	// request is the one that is awaited or whose batch is being processed, or nil.
 	request *message.OutcomeRequest
 	// sentRequests holds each replica's last request since the last commit or rewind, unless its batch has arrived.
@@ -158,7 +159,7 @@ func (s *outcomeStream) takeRefusalRetry() (replica int, found bool) {
 // handleLinkChange repeats a request that the change of a replica's link may have lost or made possible.
 func (s *outcomeStream) handleLinkChange(replica int) {
 	if replica == s.replica {
-		s.streamID, s.isCaughtUp = 0, false
+		s.streamID, s.isCaughtUp, s.hasEndedBacklog = 0, false, false
 	}
 	if !s.isProcessing && s.streamID == 0 {
 		s.sendRequest()
@@ -208,12 +209,15 @@ func (s *outcomeStream) sendRequest() {
 	if s.isCaughtUp && s.wasBatchEmpty && n.member.GetSessionCount() == 0 {
 		request.IdlePoolSize = n.link.GetPoolSize()
 	}
+	s.applyLookahead(request)
 	if s.usesRelay() {
 		n.options.Sender.Send(s.relay, request)
 		s.timer = n.loop.Schedule(request.ComputePollTimeout()+pollMargin, func() { s.leaveRelay(relayRetryDelay) })
 		return
 	}
-	s.sentRequests[replica] = s.request
+	if !s.wasLookahead { // The stream would adopt its ID.
+		s.sentRequests[replica] = s.request
+	}
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, request)
 	s.transfer.scheduleTimeout(n, &s.timer, replica, request.ComputePollTimeout()+pollMargin, s.switchReplica)
 }
@@ -363,6 +367,11 @@ func (s *outcomeStream) commitBatch(
 	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
 	// The pinned ledger lacks the followed recovery after a later one at protocol version 3, which left no record.
 	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.replica)))
+	if cursor := n.shares.GetProgress().Cursor; batch.Request.After > cursor {
+		progress.Cursor = cursor
+		s.commitLookahead(progress, derivations)
+		return
+	}
 	if !s.startHistory(batch) {
 		return
 	}
@@ -402,7 +411,7 @@ func (s *outcomeStream) commitBatch(
 	s.request, s.isCaughtUp, s.wasBatchEmpty = nil, !batch.HasMore(), len(batch.Claims) == 0
 	clear(s.sentRequests[:])
 	if s.isCaughtUp {
-		s.transfer = transferTimeout{}
+		s.transfer, s.lookahead = transferTimeout{}, lookahead{hasEndedBacklog: true}
 	}
 	s.needsFullOutcomes = s.needsFullOutcomes && batch.HasMore()
 	if delay := s.requestTime + minPollInterval - n.loop.Now(); delay > 0 && !batch.HasMore() && !hasNewKey {
@@ -450,7 +459,7 @@ func (s *outcomeStream) rewindStream(change func(*sharestore.Transaction)) {
 		s.storeCertification(t)
 		return nil
 	}) {
-		s.streamID, s.isCaughtUp = 0, false
+		s.streamID, s.isCaughtUp, s.lookahead = 0, false, lookahead{}
 		clear(s.sentRequests[:])
 		s.sendRequest()
 	}
@@ -461,6 +470,7 @@ func (s *outcomeStream) pauseStream() {
 	eventloop.StopTimer(s.timer)
 	s.request, s.isProcessing, s.isCaughtUp, s.failureCount = nil, false, false, 0
 	clear(s.sentRequests[:])
+	s.lookahead = lookahead{}
 	s.setHistorySize(0) // Another branch may follow.
 }
 
