@@ -34,16 +34,16 @@ Its ledger has unwitnessed entries of a set whose members stay away.
 | Count all entries before the selection as witnessed, as version 6 did | That relies on an archive, which holds only certified entries, and so lacks exactly these |
 | **The selection's set also witnesses the entries of every earlier small set** | Chosen. The ledger cannot know how far it is witnessed, so the rule names all small sets. A replica uses it only above its witnessed size |
 
-A restore that has not reached the selection still derives the small set, whose members may deny what others have witnessed in their place. So it refuses to end in a small set of version 6. It passes through one if the later segments are listed and a certified checkpoint confirms them.
+A restore that has not reached the selection still derives the small set, whose members may deny what others have witnessed in their place. So it refused to end in a small set of version 6, until that proved [too strict](bugs/neither-release-restores-during-upgrade.md). It passes through one if the later segments are listed and a certified checkpoint confirms them.
 
-The first run on real processes failed: `admin submit` passed a read barrier, which needs the stuck set. An upgrade now skips it, since its proposal confirms the leader anyway. The condition on the archive could not be met either, and now applies only to a ledger without witnesses.
+The first run on real processes failed: `admin submit` passed a read barrier, which needs the stuck set. An upgrade now skips it, since its proposal confirms the leader anyway, and has [a condition of its own](bugs/selection-commits-on-unconfirmed-ledger.md) on the witnesses. The condition on the archive could not be met either, and now applies only to a ledger without witnesses.
 
 With 0.5.0 stuck on "1 of the 2 witnesses" and one operator away, the upgrade resumed service. A restore from a backup older than the outage then completed without a loss.
 
 ## What it costs
 
 - A pool of 31 with ten lost or removed operators needs all other 21 for reads and writes, where 14 sufficed. Its keys needed all 21 before as well. An eleventh that is gone for good means the last resort, so replacements must be admitted in time. Larger pools are unaffected.
-- This release does not restore a version 6 ledger that ends in a small set, even one of 30. The previous release does.
+- A restore of a version 6 ledger that ends in a small set needs denials from all but ten operators.
 - Rates and latencies were not measured. The work per key and per segment is unchanged. Filling sorts the pool once per loss, return or removal, and only while it is too small.
 
 ## Limits

@@ -26,7 +26,7 @@ These fail without their part of the fix:
 
 - `TestLossDelayPausesWhileThePoolCannotWitness`
 - The tests in `ledger/witness_minimum_test.go`, except the one for a ledger that has no small set
-- `TestSelectionResumesAClusterThatWaitsForASmallSet`, `TestOnlyAnUpgradeIsSubmittedWithoutAReadBarrier` and `TestRestoreDoesNotEndInASmallSetOfVersion6`
+- `TestSelectionResumesAClusterThatWaitsForASmallSet`, `TestOnlyAnUpgradeIsSubmittedWithoutAReadBarrier` and `TestRestoreDoesNotEndInAReplacedSet`
 
 All of 40 seeds with `simulate --pool-change` failed before this fix and those of [the coverage warning](coverage-warning-ignores-later-sets.md) and [stale replicas](stale-replicas-need-retired-witnesses.md). Afterwards, 1,292 such seeds and 1,023 default ones passed. `witnessmodel` finds the outage after two losses without the rule, and none in 83,968 states with it.
 

@@ -48,10 +48,6 @@ func (r *Reader) checkCompleteLedger(certifiedSize uint64) error {
 	case !r.view.Rules.WitnessesEntries:
 		return fmt.Errorf("%w: it ends after %d entries, before the selection of protocol version 6, and witnesses store "+
 			"only later entries", ErrUnprovable, r.view.Size)
-	case !r.view.Rules.FillsWitnessSets && r.view.HasSmallWitnessSet():
-		return fmt.Errorf("%w: it ends after %d entries, in a set of only %s. The selection of protocol version 7 "+
-			"replaces such a set, so restore a later backup; before that selection, restore with the previous release",
-			ErrUnprovable, r.view.Size, protocol.FormatCount(len(r.view.GetWitnessSet().Members), "witness", "witnesses"))
 	case r.view.GetTerm() >= r.term:
 		return newUsedFenceError(r.term)
 	case certifiedSize < r.anchorSize:

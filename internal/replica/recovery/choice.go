@@ -50,9 +50,9 @@ func (s *setState) isDenied(stored *storedSegment) bool {
 	return denialCount >= s.DenialCount
 }
 
-func (r *Reader) getSetState() *setState {
-	set := &setState{members: r.listMembers(), position: segment.Position{Term: r.view.GetTerm(), Index: r.view.Size}}
-	set.Quorum = segment.NewQuorum(len(set.members), r.getMaxFaultCount())
+func (r *Reader) getSetState(ids []protocol.OperatorID, quorum segment.Quorum) *setState {
+	set := &setState{Quorum: quorum, members: r.listMembers(ids),
+		position: segment.Position{Term: r.view.GetTerm(), Index: r.view.Size}}
 	for _, w := range set.members {
 		if w.isListed {
 			set.listedCount++
@@ -62,6 +62,19 @@ func (r *Reader) getSetState() *setState {
 		}
 	}
 	return set
+}
+
+// getReplacementState returns the operators from which a selection of protocol version 7 draws the set that replaces a
+// small one. Missing entries may have changed which of them are lost or removed, so DenialCount leaves no more
+// operators of the registry without a denial than the full set tolerates. The selection waits for missing admissions.
+func (r *Reader) getReplacementState() *setState {
+	var ids []protocol.OperatorID
+	for _, operator := range r.view.Registry.Operators {
+		ids = append(ids, operator.ID)
+	}
+	full := segment.NewQuorum(max(len(r.view.SelectFullWitnessSet()), 1), r.getMaxFaultCount())
+	return r.getSetState(ids, segment.Quorum{WitnessCount: len(ids),
+		DenialCount: len(ids) - (full.WitnessCount - full.DenialCount)})
 }
 
 func (r *Reader) getMaxFaultCount() int {
@@ -86,7 +99,18 @@ func (r *Reader) chooseEntries() (*choice, error) {
 			"last resort has abandoned the replica's, delete its .authority file",
 			ErrUnprovable, r.options.Authority.GetAuthority().FindConflictNumber(r.view.GetAuthority()))
 	}
-	set := r.getSetState()
+	ids := r.view.GetWitnessSet().Members
+	next, err := r.chooseEntriesOfSet(r.getSetState(ids, segment.NewQuorum(len(ids), r.getMaxFaultCount())))
+	if next != nil || err != nil || r.view.Rules.FillsWitnessSets || !r.view.Rules.WitnessesEntries ||
+		!r.view.HasSmallWitnessSet() {
+		return next, err
+	}
+	// The members of a small set deny the segments that others have witnessed in their place.
+	return r.chooseEntriesOfSet(r.getReplacementState())
+}
+
+// chooseEntriesOfSet returns nil if set has acknowledged no segment that continues the ledger.
+func (r *Reader) chooseEntriesOfSet(set *setState) (*choice, error) {
 	if slices.ContainsFunc(set.members, func(w *witness) bool { return r.isAwaited(set, w) }) {
 		wait := r.newWaitError(set, "%d of %d witnesses have listed their segments", set.listedCount, set.WitnessCount)
 		wait.isBounded = true

@@ -60,9 +60,9 @@ func (r *Reader) getWitness(key signature.PublicKey) *witness {
 	return w
 }
 
-// listMembers returns the set that witnesses the next entry, and starts the listings of its new members.
-func (r *Reader) listMembers() (members []*witness) {
-	for _, id := range r.view.GetWitnessSet().Members {
+// listMembers returns the witnesses with ids, and starts the listings of the new ones.
+func (r *Reader) listMembers(ids []protocol.OperatorID) (members []*witness) {
+	for _, id := range ids {
 		w := r.getWitness(r.view.Registry.Operators[id].SigningKey)
 		if !w.isMember {
 			w.isMember, w.memberTime, w.progressTime = true, r.options.Loop.Now(), r.options.Loop.Now()

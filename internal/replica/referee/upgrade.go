@@ -82,8 +82,8 @@ func (n *Node) checkUpgrade(body record.Body) error {
 
 // CheckSelectionConditions refuses the selection of protocol.LatestVersion until the cluster can continue under it, and
 // an archive holds the entries that no witness stores. isForced skips only conditions whose failure stalls the cluster
-// until more nodes connect, and so never the archive. A ledger with witnesses needs none: an archive lacks its
-// unwitnessed entries, which are witnessed only after the selection.
+// until more nodes connect, and so neither the witnesses' confirmation nor the archive. A ledger with witnesses needs
+// no archive, because that lacks its unwitnessed entries, which are witnessed only after the selection.
 func (n *Node) CheckSelectionConditions(isForced bool) error {
 	if !n.IsLeading() {
 		return refusal.ErrNotLeader
@@ -91,6 +91,9 @@ func (n *Node) CheckSelectionConditions(isForced bool) error {
 		return nil
 	}
 	unmet := n.checkWitnessConnections(isForced)
+	if refused := n.witnessCondition.Load().SelectionRefusal; refused != nil {
+		unmet = append(unmet, refused.Message)
+	}
 	if local, size := n.GetStatus(), n.GetView().Size; local.ArchiveSize < size && !n.GetView().Rules.WitnessesEntries {
 		unmet = append(unmet, fmt.Sprintf("an archive has reported %d of the %d ledger entries to the leader, so run "+
 			"`keyforge referee backup --output DIRECTORY --follow` with a profile that has the endpoint of %s",

@@ -85,6 +85,8 @@ func TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses
 	stopped := c.Genesis.Operators[4:]
 	requireText(t, describeRefusal(true), "4 of 7 witnesses are connected", stopped[0].Name)
 	c.StartOperator(stopped[0].Name)
+	requireText(t, describeRefusal(true), "the witnesses do not confirm the ledger")
+	c.Loop.Advance(time.Second)
 	requireText(t, describeRefusal(true), "an archive has reported 0 of the 1 ledger entries",
 		"the endpoint of "+c.Leader.GetStatus().Name)
 	c.Leader.ReportArchive(c.Genesis.Administrators[0].Key, 1)

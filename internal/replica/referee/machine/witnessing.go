@@ -26,6 +26,9 @@ type WitnessCondition struct {
 	Shortage *refusal.Error
 	// WriteRefusal is set once entries have been unwitnessed for too long. Requests that only add load receive it.
 	WriteRefusal *refusal.Error
+	// SelectionRefusal is set while the ledger awaits an upgrade, and the witnesses could not confirm or restore it
+	// afterwards.
+	SelectionRefusal *refusal.Error
 	// LeaseExpiry is the time of the event loop until which no disaster recovery can have acknowledged anything.
 	LeaseExpiry time.Duration
 }

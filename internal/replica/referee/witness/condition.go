@@ -71,7 +71,7 @@ func (w *writer) publishCondition() {
 
 func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	if !w.isReadable() {
-		return machine.WitnessCondition{ReadRefusal: errUnchecked}
+		return machine.WitnessCondition{ReadRefusal: errUnchecked, SelectionRefusal: errUnchecked}
 	}
 	sets := w.listSets()
 	if len(sets) == 0 {
@@ -80,9 +80,11 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	condition.LeaseExpiry = w.computeLeaseExpiry(sets)
 	condition.Rollback = w.checkRollback(sets[0])
 	condition.Shortage = cmp.Or(condition.Rollback, w.checkQuorum(sets[0]), w.checkAnchors(sets))
+	condition.SelectionRefusal = w.checkSelection()
 	switch {
 	case w.isFenced(sets):
-		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced}
+		return machine.WitnessCondition{ReadRefusal: errFenced, Shortage: errFenced, WriteRefusal: errFenced,
+			SelectionRefusal: errFenced}
 	case !w.isCurrent:
 		condition.ReadRefusal = cmp.Or(condition.Shortage, errUnchecked)
 	case w.isRecoveryUnwitnessed():

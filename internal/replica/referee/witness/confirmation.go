@@ -29,7 +29,7 @@ func (w *writer) updateConfirmation() {
 		w.isRaftTermChecked, w.confirmedSize = false, 0
 		return
 	}
-	w.isRaftTermChecked = w.isRaftTermChecked || w.hasConsistentHeads()
+	w.isRaftTermChecked = w.isRaftTermChecked || w.hasConsistentHeads(w.listSets())
 	if w.confirmedSize == 0 && (w.isConfirmed() || w.hasConfirmedReplicas()) {
 		w.confirmedSize = w.GetView().GetSize()
 	}
@@ -48,17 +48,16 @@ func (w *writer) isConsistent(report *message.HeadReport) bool {
 
 // hasConsistentHeads reports whether the witnesses confirm the ledger. Stores without anchors complete their quorum
 // only if the replicas' own state rules out a rollback.
-func (w *writer) hasConsistentHeads() bool {
-	sets := w.listSets()
+func (w *writer) hasConsistentHeads(sets []*witnessSet) bool {
 	return len(sets) > 0 && !slices.ContainsFunc(sets, func(set *witnessSet) bool {
 		return w.countReports(set, w.isConsistent) < set.quorum.AcknowledgementCount
-	}) && (w.hasAnchoredHeads() || w.hasConfirmedReplicas() || w.hasUnwitnessedReplicas())
+	}) && (w.hasAnchoredHeads(sets) || w.hasConfirmedReplicas() || w.hasUnwitnessedReplicas())
 }
 
 // hasAnchoredHeads reports whether so many anchored stores are consistent that each acknowledged segment has reached a
 // correct one among them.
-func (w *writer) hasAnchoredHeads() bool {
-	return !slices.ContainsFunc(w.listSets(), func(set *witnessSet) bool {
+func (w *writer) hasAnchoredHeads(sets []*witnessSet) bool {
+	return !slices.ContainsFunc(sets, func(set *witnessSet) bool {
 		return w.countAnchoredHeads(set) < set.quorum.DenialCount
 	})
 }

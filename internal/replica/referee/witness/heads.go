@@ -56,6 +56,10 @@ func (w *writer) listSets() (sets []*witnessSet) {
 	return sets
 }
 
+func (w *writer) listPolledSets() []*witnessSet {
+	return append(w.listSets(), w.listSelectionSets()...)
+}
+
 func (w *writer) requestHead(operator protocol.OperatorID, key signature.PublicKey) {
 	if w.heads[operator] == nil {
 		w.heads[operator] = new(head)
@@ -69,7 +73,7 @@ func (w *writer) requestHead(operator protocol.OperatorID, key signature.PublicK
 }
 
 func (w *writer) requestHeadOnConnect(peer machine.Peer) {
-	if slices.ContainsFunc(w.listSets(), func(set *witnessSet) bool {
+	if slices.ContainsFunc(w.listPolledSets(), func(set *witnessSet) bool {
 		return slices.Contains(set.members, peer.Operator.ID)
 	}) {
 		w.requestHead(peer.Operator.ID, peer.Key)
@@ -81,7 +85,7 @@ func (w *writer) pollHeads() {
 	if !w.isCurrent || !w.hasLease() || w.getStallDuration() >= urgentHeadInterval {
 		interval = urgentHeadInterval
 	}
-	for _, set := range w.listSets() {
+	for _, set := range w.listPolledSets() {
 		for index, operator := range set.members {
 			h := w.heads[operator]
 			if w.IsConnected(set.keys[index]) && (h == nil || h.nonce == 0 && w.Now()-h.firstRequestTime >= interval ||

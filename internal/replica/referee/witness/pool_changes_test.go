@@ -1,17 +1,14 @@
 package witness_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -87,10 +84,17 @@ func commitAvailability(c *refereetest.Cluster, availability record.Availability
 			observation.Signature = c.KeyFiles[party.Name].SigningKey.Sign(observation.ComputeDigest(c.Genesis.ClusterID))
 			body.Observations = append(body.Observations, observation)
 		}
-		c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(state.NewCommand(c.ReadWallClock(), body)),
-			func(any, error) {}))
-		c.WaitUntil("the transition is committed", time.Second, func() bool { return c.Leader.GetView().Size > size })
+		commitBody(c, body)
 	}
+}
+
+// commitBody bypasses the leader's refusal of records during an upgrade.
+func commitBody(c *refereetest.Cluster, body record.Body) {
+	c.Helper()
+	size, command := c.Leader.GetView().Size, state.NewCommand(c.ReadWallClock(), body)
+	c.RequireSuccess(c.Leader.GetView().CheckCommand(command))
+	c.RequireSuccess(c.Leader.GetReplica().Propose(wire.Encode(command), func(any, error) {}))
+	c.WaitUntil("the record is committed", time.Second, func() bool { return c.Leader.GetView().Size > size })
 }
 
 // upgradeStuckCluster selects version 7 in a ledger of which some entries have only operator 3 as their witness. That
@@ -99,13 +103,8 @@ func upgradeStuckCluster(t *testing.T) *refereetest.Cluster {
 	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version6})
 	c.RegisterFirstEpochs()
 	c.Loop.Advance(time.Second)
-	isolateOperators(c, 3)
-	commitAvailability(c, record.AvailabilityLost, 0, 1, 2, 3)
-	c.RequireEqual("the witness count", len(c.Leader.GetView().GetWitnessSet().Members), 1)
-	commitAvailability(c, record.AvailabilityOnline, 0, 1, 2)
-	c.RequireSuccess(c.Leader.CheckSelectionConditions(false))
-	c.RequireSuccess(c.SubmitAction(&record.SetProtocolVersion{Version: protocol.Version7}))
-	requireKey(c, "vault")
+	commitOutage(c)
+	selectVersion7(c)
 	return c
 }
 
@@ -118,18 +117,6 @@ func TestSelectionResumesAClusterThatWaitsForASmallSet(t *testing.T) {
 	requireKey(c, "later")
 	c.RecoverWithoutLoss(backup)
 	c.GetKey(c.Leader, "later")
-}
-
-// The only member of a replaced set denies entries that others have witnessed in its place.
-func TestRestoreDoesNotEndInASmallSetOfVersion6(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{ProtocolVersion: protocol.Version6})
-	commitAvailability(c, record.AvailabilityLost, 0, 1, 2)
-	backup := c.EncodeBackup()
-	c.DestroyReplicas()
-	_, err := c.RestoreFromWitnesses(0, refereetest.RestoreSource{Backup: backup}, c.SignFence())
-	if !errors.Is(err, recovery.ErrUnprovable) || !strings.Contains(err.Error(), "in a set of only 1 witness") {
-		t.Fatalf("the restore returned %v, expected a refusal that names the small set", err)
-	}
 }
 
 func TestStatusNamesRemovedWitnessesUntilTheyAreReplaced(t *testing.T) {

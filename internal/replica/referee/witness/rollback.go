@@ -11,7 +11,7 @@ import (
 // that starts on rolled-back disks. See journal/bugs/rolled-back-quorum-blocks-the-restore.md. The first segment of a
 // term also waits for anchored stores, which every later start and every restore needs.
 func (w *writer) canSignSegments() bool {
-	return w.isConfirmed() && (w.witnessed.Size > getBaseSize(w.GetView()) || w.hasAnchoredHeads())
+	return w.isConfirmed() && (w.witnessed.Size > getBaseSize(w.GetView()) || w.hasAnchoredHeads(w.listSets()))
 }
 
 // checkRollback returns a refusal if the replica has not passed its check, and a correct member of set has stored

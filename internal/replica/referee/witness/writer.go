@@ -289,7 +289,7 @@ func (w *writer) updateStateFrom(minSize uint64) {
 			isChanged, w.witnessed.Boundary, w.progressTime = true, boundary, w.Now()
 			w.realignProposals()
 		}
-		if !w.isCurrent && !w.isIsolated && (w.hasCurrentPeers() || w.hasConsistentHeads()) {
+		if !w.isCurrent && !w.isIsolated && (w.hasCurrentPeers() || w.hasConsistentHeads(w.listSets())) {
 			isChanged, w.isCurrent = true, true
 		}
 	}
