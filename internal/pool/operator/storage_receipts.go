@@ -27,11 +27,18 @@ func (n *Node) handleStorageQuery(replica int, query *message.ShareStorageQuery)
 	receipt := new(message.ShareStorageReceipt)
 	for _, key := range query.Keys {
 		entry, err := n.shares.GetEntry(key.PublicKey)
+		isStored := entry != nil && entry.State != sharestore.StateLost
+		if err == nil && !isStored && len(key.PublicKey) > 0 { // An empty key would scan the whole table.
+			err = n.shares.ScanSuperseded(key.PublicKey, func(superseded *sharestore.Entry) error {
+				isStored = isStored || superseded.LedgerIndex == key.Index
+				return nil
+			})
+		}
 		switch {
 		case err != nil:
 			n.stopOnError(err)
 			return
-		case entry != nil && entry.State != sharestore.StateLost:
+		case isStored:
 			receipt.Indices = append(receipt.Indices, key.Index)
 		case key.Index > n.shares.GetProgress().Cursor:
 			n.stream.hedgeRequest(replica)

@@ -145,7 +145,7 @@ func (s *server) createKey(
 		return nil, refusal.New(refusal.CurveConflict, "vault %q has a key with scheme %s, not %s; a vault has one key "+
 			"forever", owner.VaultID, vault.Scheme, keyType.Scheme)
 	}
-	if err := s.waitForStoredShares(ctx, ListNewKeyIndices(vault.Vault), false); err != nil {
+	if err := s.waitForVaultShares(ctx, vault.view, false, vault.Vault); err != nil {
 		return nil, err
 	}
 	key, certificate, err := s.presentCertifiedKey(ctx, vault, request.GetQuery(), request.GetPin())

@@ -107,7 +107,7 @@ func (s *server) proveVaults(
 	if err != nil {
 		return nil, err
 	}
-	return proof, s.waitForStoredShares(ctx, ListNewKeyIndices(vaults...), true)
+	return proof, s.waitForVaultShares(ctx, view, true, vaults...)
 }
 
 // findShownSize returns a ledger size that includes every record that a description of vaults shows. A vault's closing

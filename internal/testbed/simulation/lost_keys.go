@@ -59,7 +59,7 @@ func (s *simulation) addSettledKeys(view *ledger.View) {
 // acknowledgeNewKey waits as the API server does before it responds to a create, and adds the key to issuedKeys.
 func (p *process) acknowledgeNewKey(view *ledger.View, owner log.Owner, replacedDiskCount int, done func(error)) {
 	s, vault := p.simulation, protocoltest.Require(view.FindVault(owner))
-	p.referee.WaitForStoredShares(apiserver.ListNewKeyIndices(vault), false, func(err error) {
+	p.referee.WaitForStoredShares(protocoltest.Require(apiserver.ListNewKeyIndices(view, vault)), false, func(err error) {
 		if err == nil {
 			key := protocoltest.Require(view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex))
 			if !slices.ContainsFunc(s.issuedKeys, func(k issuedKey) bool { return slices.Equal(k.publicKey, key.PublicKey) }) {
