@@ -36,4 +36,6 @@ So the selection is also refused while a member of its set has an admission that
 
 ## Limits
 
+Before step 4, operators that restart during a disaster switch to this release, and the others do not. Neither restore then reaches a quorum until the others restart too. The guide now says so. On real processes, that restore, the recovery and the selection lost nothing. No message names the other release.
+
 The bound of ten assumes that the selection's set has 31 members. It has fewer if unwitnessed entries leave under 21 operators, and is then as weak as the set after such a last resort.

@@ -35,6 +35,24 @@ func TestKnownIssueUnreachedLostMachinesServeExports(t *testing.T) {
 	})
 }
 
+// The absent witnesses, the emptied one and two liars may be the quorum that holds an entry which the replicas lack.
+func TestKnownIssueOneEmptiedStoreBesideAbsentWitnessesStopsRestartedReplicas(t *testing.T) {
+	c := StartCluster(t, sevenWitnesses)
+	c.CreateKeys(c.Leader, 1)
+	c.Loop.Advance(5 * time.Second)
+	startOnDisks(c, cloneReplicaDisks(c), func() {
+		isolateOperators(c, 2)
+		c.EmptyWitnessStore(2)
+	})
+	c.WaitForLeader()
+	knownissue.Bug{Name: "one-emptied-store-stops-restarted-referee"}.ExpectFailure(t, func() error {
+		return waitForReadBarrier(c, c.Leader)
+	})
+	c.Intercept = nil
+	c.Loop.Advance(5 * time.Second)
+	c.RequireSuccess(waitForReadBarrier(c, c.Leader))
+}
+
 // No node that responds has any trace of the upgrade.
 func TestKnownIssueOperatorsWithoutBothDirectoriesConfirmDisksFromBeforeWitnessing(t *testing.T) {
 	c := StartCluster(t, Options{ProtocolVersion: protocol.Version5, CommitteeSize: 7, Threshold: 5})
