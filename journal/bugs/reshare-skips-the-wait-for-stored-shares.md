@@ -22,6 +22,8 @@ That wait ends once a recorded backup contains the key. The first members then d
 
 `TestResharedKeyWaitsForItsFirstSharesUntilABackupContainsIt` and `TestFormerMemberSendsAReceiptOnlyForASupersededShareThatItKeeps` fail without the fix.
 
+The script expects the first create to fail, which [lookaheads](replaying-member-blocks-creates.md) now prevent. It passes unchanged on a build without those, and on the real programs in a copy that accepts either result of that create.
+
 ## Cost
 
 A request that shows a reshared key reads one more row. If too few first members ever send a receipt, a repeated create fails until the next recorded backup, although the key signs.
