@@ -66,7 +66,7 @@ var mutants = map[string]mutant{
 		"size = min(w.witnessed.Size, w.findStorageLimit())", "size = w.witnessed.Size",
 		"--disaster", "has stored a witnessed size of only"},
 	"replica skips the check after its start": {writerDirectory + "writer.go",
-		"(w.hasCurrentPeers() || w.hasConsistentHeads())", "true", "--disaster", staleExport},
+		"(w.hasCurrentPeers() || w.hasConsistentHeads(w.listSets()))", "true", "--disaster", staleExport},
 	"certificate needs one acknowledgement less": {"spec/segment/certificate.go",
 		"len(c.Acknowledgements) != quorum.AcknowledgementCount", "len(c.Acknowledgements) < quorum.AcknowledgementCount-1",
 		"--fork --separate-workers", conflictingOutput},
