@@ -16,12 +16,14 @@ Two fixes combined. Restarted replicas [need X stores with a first position](../
 
 While an upgrade is pending, a replica also asks the selection's set for its heads. The leader refuses the selection, even with `--force`, if it is fenced, or if its ledger is unconfirmed and would stay so. For that, it applies the check after a start to the sets that the selection leaves and starts. The refusal names the rollback.
 
+The same reports close a hole that showed by reading. Disks from before a selection could end in a small set whose members had missed it. Those alone confirmed the ledger, which then served stale reads. The check after a start now also needs W consistent heads of the selection's set.
+
 Skipping the barrier only for small sets would have left the bug in every pool of 31 with a lost operator.
 
 ## Test
 
-`TestSelectionWaitsForAConfirmedLedger` fails without the fix, with a full set and with a stuck one. The script passes.
+`TestSelectionWaitsForAConfirmedLedger` fails without the fix, with a full set and with a stuck one. `TestSmallSetAloneConfirmsNoLedgerThatAwaitsTheUpgrade` fails without the second change. The script passes.
 
 ## Cost
 
-The selection waits for one round of head reports. A stuck cluster whose stores are also lost has only the last resort, as before.
+The selection waits for one round of head reports. Reads in step 4 need a quorum of the full set, as the selection does. A stuck cluster whose stores are also lost has only the last resort, as before.

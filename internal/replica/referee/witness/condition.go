@@ -78,7 +78,7 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 		return machine.WitnessCondition{ReadRefusal: errNoWitness}
 	}
 	condition.LeaseExpiry = w.computeLeaseExpiry(sets)
-	condition.Rollback = w.checkRollback(sets[0])
+	condition.Rollback = w.checkRollback(append(sets[:1:1], w.listSelectionSets()...))
 	condition.Shortage = cmp.Or(condition.Rollback, w.checkQuorum(sets[0]), w.checkAnchors(sets))
 	condition.SelectionRefusal = w.checkSelection()
 	switch {

@@ -47,9 +47,10 @@ func (w *writer) isConsistent(report *message.HeadReport) bool {
 }
 
 // hasConsistentHeads reports whether the witnesses confirm the ledger. Stores without anchors complete their quorum
-// only if the replicas' own state rules out a rollback.
+// only if the replicas' own state rules out a rollback. A ledger that awaits an upgrade also needs the set of that,
+// because the disks may be copies from before it.
 func (w *writer) hasConsistentHeads(sets []*witnessSet) bool {
-	return len(sets) > 0 && !slices.ContainsFunc(sets, func(set *witnessSet) bool {
+	return len(sets) > 0 && !slices.ContainsFunc(slices.Concat(sets, w.listSelectionSets()), func(set *witnessSet) bool {
 		return w.countReports(set, w.isConsistent) < set.quorum.AcknowledgementCount
 	}) && (w.hasAnchoredHeads(sets) || w.hasConfirmedReplicas() || w.hasUnwitnessedReplicas())
 }

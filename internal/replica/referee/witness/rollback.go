@@ -1,8 +1,6 @@
 package witness
 
 import (
-	"slices"
-
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -14,23 +12,23 @@ func (w *writer) canSignSegments() bool {
 	return w.isConfirmed() && (w.witnessed.Size > getBaseSize(w.GetView()) || w.hasAnchoredHeads(w.listSets()))
 }
 
-// checkRollback returns a refusal if the replica has not passed its check, and a correct member of set has stored
-// entries of the replica's term that the ledger lacks. A follower that is catching up gets it briefly.
-func (w *writer) checkRollback(set *witnessSet) *refusal.Error {
+// checkRollback returns a refusal if the replica has not passed its check, and a correct member of one of sets has
+// stored entries of the replica's term that the ledger lacks. A follower that is catching up gets it briefly.
+func (w *writer) checkRollback(sets []*witnessSet) *refusal.Error {
 	if w.isCurrent {
 		return nil
 	}
-	count := w.countReports(set, func(report *message.HeadReport) bool {
-		return report.Term <= w.witnessed.Term && !w.isConsistent(report)
-	})
-	if count <= set.quorum.FaultCount {
-		return nil
+	for _, set := range sets {
+		count := w.countReports(set, func(report *message.HeadReport) bool {
+			return report.Term <= w.witnessed.Term && !w.isConsistent(report)
+		})
+		if count > set.quorum.FaultCount {
+			return refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "%d of the %d witnesses store entries "+
+				"that this replica's ledger lacks; if that persists on the leader, the replicas' disks were rolled back, so "+
+				"follow disaster-recovery.md", count, len(set.members))
+		}
 	}
-	return refusal.NewWithDelay(refusal.NoQuorum, refusal.MinRetryDelay, "%d of the %d witnesses store entries that this "+
-		"replica's ledger lacks; if that persists on the leader, the replicas' disks were rolled back, so follow "+
-		"disaster-recovery.md", count, len(set.members))
+	return nil
 }
 
-func (w *writer) isRolledBack() bool {
-	return slices.ContainsFunc(w.listSets(), func(set *witnessSet) bool { return w.checkRollback(set) != nil })
-}
+func (w *writer) isRolledBack() bool { return w.checkRollback(w.listSets()) != nil }

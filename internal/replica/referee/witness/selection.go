@@ -40,7 +40,7 @@ func (w *writer) checkSelection() *refusal.Error {
 	case w.isConfirmed() || w.hasConsistentHeads(sets):
 		return w.checkAdmissions(sets[len(sets)-1])
 	}
-	cause := cmp.Or(w.checkRollback(sets[0]), w.checkAnchors(sets), errUnchecked)
+	cause := cmp.Or(w.checkRollback(sets), w.checkAnchors(sets), errUnchecked)
 	return refusal.New(refusal.NoQuorum, "the witnesses do not confirm the ledger (%s); if they have lost their stores "+
 		"during the upgrade, roll back as in upgrading.md, which refills those, and then upgrade again", cause.Message)
 }

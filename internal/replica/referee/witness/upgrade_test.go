@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/recovery"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -85,6 +86,30 @@ func TestSelectionWaitsForAnAdmissionThatASmallSetHasNotWitnessed(t *testing.T) 
 	isolateOperators(c)
 	c.Loop.Advance(15 * time.Second)
 	c.RequireSuccess(c.Leader.CheckSelectionConditions(true))
+}
+
+// The disks may be copies from before a selection whose set has witnessed later entries without operator 3.
+func TestSmallSetAloneConfirmsNoLedgerThatAwaitsTheUpgrade(t *testing.T) {
+	c := startVersion6Cluster(t)
+	commitAvailability(c, record.AvailabilityLost, 0, 1, 2)
+	c.Loop.Advance(5 * time.Second)
+	f := &fixture{Cluster: c}
+	for _, admitted := range c.Genesis.Operators {
+		f.witnesses = append(f.witnesses, admitted.SigningKey)
+	}
+	f.modifyHeadReports(3, func(_ *refereetest.Message, report *message.HeadReport) { report.Head.Size += 1000 })
+	c.RestartAllReplicas()
+	c.WaitForLeader()
+	c.Loop.Advance(5 * time.Second)
+	refused := c.RequireRefusal(f.waitForResult(c.Leader.RequestReadBarrier), refusal.NoQuorum)
+	if !strings.Contains(refused.Message, "rolled back") {
+		t.Fatalf("the refusal is %q, expected it to name the rollback", refused.Message)
+	}
+	c.RequireRefusal(c.Leader.CheckSelectionConditions(true), refusal.InProgress)
+	c.Intercept = nil
+	c.Loop.Advance(5 * time.Second)
+	c.RequireSuccess(f.waitForResult(c.Leader.RequestReadBarrier))
+	selectVersion7(c)
 }
 
 func TestRestoreEndsInASmallSetThatThePoolHasNotReplaced(t *testing.T) {
