@@ -31,6 +31,11 @@ const (
 	MaxObjectSize = 128 << 20
 	// defaultRegion signs the requests to a server without regions. An empty region would cause a request for it.
 	defaultRegion = "us-east-1"
+	// absenceListLimit covers the names that differ from a numbered one only in its last character.
+	absenceListLimit = 32
+	// maxGatewayErrorCount is the number of status 404 responses without S3's document after which an unlisted object
+	// counts as absent. Some proxies replace every such document.
+	maxGatewayErrorCount = 4
 )
 
 // ErrUnavailable is wrapped once a request has made no progress for Options.RetryTimeout.
@@ -107,14 +112,14 @@ func (b *Bucket) CheckPrefix() error {
 // ListObjects returns the first limit names after startAfter, in byte order. A longer prefix counts as one object.
 func (b *Bucket) ListObjects(ctx context.Context, startAfter string, limit int) (objects []Object, err error) {
 	err = b.repeatRequest(ctx, "list", "", func(ctx context.Context) error {
-		objects, err = b.sendListRequest(ctx, "", startAfter, limit)
+		objects, err = b.sendListRequest(ctx, startAfter, limit)
 		return err
 	})
 	return objects, err
 }
 
-func (b *Bucket) sendListRequest(ctx context.Context, namePrefix, startAfter string, limit int) ([]Object, error) {
-	options := minio.ListObjectsOptions{Prefix: b.prefix + namePrefix, MaxKeys: limit}
+func (b *Bucket) sendListRequest(ctx context.Context, startAfter string, limit int) ([]Object, error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix, MaxKeys: limit}
 	if startAfter != "" {
 		options.StartAfter = b.prefix + startAfter
 	}
@@ -144,10 +149,17 @@ func (b *Bucket) sendListRequest(ctx context.Context, namePrefix, startAfter str
 
 // ReadObject returns the content of an object, or an error that wraps fs.ErrNotExist.
 func (b *Bucket) ReadObject(ctx context.Context, name string) (content []byte, err error) {
+	gatewayErrorCount := 0
 	err = b.repeatRequest(ctx, "read", name, func(ctx context.Context) error {
 		body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
-			return b.confirmAbsence(ctx, name, err)
+			result := b.confirmAbsence(ctx, name, err)
+			if errors.Is(result, fs.ErrNotExist) && isGatewayError(minio.ToErrorResponse(err)) {
+				if gatewayErrorCount++; gatewayErrorCount < maxGatewayErrorCount {
+					return err
+				}
+			}
+			return result
 		}
 		defer body.Close()
 		buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), MaxObjectSize)+bytes.MinRead))
@@ -168,11 +180,12 @@ func (b *Bucket) confirmAbsence(ctx context.Context, name string, readErr error)
 	if code := minio.ToErrorResponse(readErr).Code; code != minio.NoSuchKey && code != minio.AccessDenied {
 		return readErr
 	}
-	objects, err := b.sendListRequest(ctx, name, "", 1)
+	// A policy may allow listings of exactly b.prefix, so name cannot be the listing's prefix.
+	objects, err := b.sendListRequest(ctx, name[:len(name)-1], absenceListLimit)
 	switch {
 	case err != nil:
 		return err
-	case len(objects) > 0 && objects[0].Name == name:
+	case slices.ContainsFunc(objects, func(object Object) bool { return object.Name == name }):
 		return readErr
 	}
 	return fs.ErrNotExist

@@ -233,3 +233,40 @@ func TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites(t *testing.
 		return nil
 	})
 }
+
+func TestAbsenceIsConfirmedWithExactlyTheBucketsPrefix(t *testing.T) {
+	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("prefix") == "archive/" {
+			sendListing(response, "page-10", "page-12", "page-20")
+		} else {
+			sendErrorCode(response, http.StatusForbidden, "AccessDenied")
+		}
+	})
+	for name, isAbsent := range map[string]bool{"page-11": true, "page-12": false, "page-20": false, "page-21": true} {
+		if _, err := bucket.ReadObject(t.Context(), name); err == nil || errors.Is(err, fs.ErrNotExist) != isAbsent {
+			t.Errorf("%s has the error %v, expected absence: %v", name, err, isAbsent)
+		}
+	}
+}
+
+func TestStatus404OfAGatewayIsRepeatedForAnUnlistedObject(t *testing.T) {
+	var remainingFailureCount atomic.Int32
+	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Query().Has("list-type"):
+			sendListing(response)
+		case remainingFailureCount.Add(-1) >= 0:
+			response.WriteHeader(http.StatusNotFound)
+		default:
+			sendObject(response, "content")
+		}
+	})
+	remainingFailureCount.Store(2)
+	if content, err := bucket.ReadObject(t.Context(), "page"); string(content) != "content" {
+		t.Errorf("after 2 failures, read %q with error %v", content, err)
+	}
+	remainingFailureCount.Store(1000) // A proxy replaces the document of every status 404.
+	if _, err := bucket.ReadObject(t.Context(), "page"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a permanent status 404 has the error %v, expected fs.ErrNotExist", err)
+	}
+}

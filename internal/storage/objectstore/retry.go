@@ -93,11 +93,15 @@ func classifyError(err error) (isTemporary bool, _ error) {
 	case response.StatusCode == http.StatusPreconditionFailed:
 		return false, fs.ErrExist
 	}
-	// A gateway without a backend sends status 404 without S3's document, for which the library invents a code.
-	isGatewayError := response.StatusCode == http.StatusNotFound && response.XMLName.Local == ""
-	isTemporary = isGatewayError || response.StatusCode >= http.StatusInternalServerError &&
+	isTemporary = isGatewayError(response) || response.StatusCode >= http.StatusInternalServerError &&
 		response.StatusCode != http.StatusNotImplemented || response.StatusCode == http.StatusTooManyRequests ||
 		response.StatusCode == http.StatusRequestTimeout ||
 		slices.Contains([]string{minio.NoSuchKey, "RequestTimeout", "ConditionalRequestConflict"}, response.Code)
 	return isTemporary, fmt.Errorf("status %d, %s: %w", response.StatusCode, response.Code, err)
+}
+
+// isGatewayError reports status 404 without S3's document, for which the library invents a code. A gateway without a
+// backend sends it.
+func isGatewayError(response minio.ErrorResponse) bool {
+	return response.StatusCode == http.StatusNotFound && response.XMLName.Local == ""
 }
