@@ -85,6 +85,13 @@ func TestTitleThatIsShapedLikeTheVaultIDsIsRefused(t *testing.T) {
 	}
 }
 
+func TestTitleWithACurveOrTheLengthOfAVaultIDIsRefused(t *testing.T) {
+	for _, content := range []string{"Curve:,secp256k1\nw-1\nw-2\n", "Vaults for May 2026,secp256k1\nv-1,secp256k1\n",
+		"Onboarding-2027-Q1\nclient-00000001001\nclient-00000001002\n"} {
+		requireRefusedLine(t, content, 1)
+	}
+}
+
 // Each of these is also a valid file of other vaults.
 func TestKnownIssueValidFileCanHideATitleOrAShift(t *testing.T) {
 	for _, content := range []string{"2026\n1001\n1002\n", "client,vault_id,notes\nDoe,John,alpha\nRoe,Jane,beta\n"} {

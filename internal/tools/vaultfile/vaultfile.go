@@ -60,7 +60,7 @@ func Parse(content []byte, options Options) ([]Vault, error) {
 		return nil, err
 	case len(p.vaults) == 0:
 		return nil, errors.New("no vaults: expected one vault ID per line, or CSV with a vault_id column")
-	case p.mayHaveTitle && mayStartWithTitle(p.vaults):
+	case p.columns.header == nil && startsWithTitle(p.vaults), p.mayHaveTitle && mayStartWithTitle(p.vaults):
 		return nil, newTitleError(p.vaults[0].Line, p.vaults[0].ID)
 	}
 	return p.vaults, nil
