@@ -135,6 +135,9 @@ func (p *Proxy) serveRequest(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (p *Proxy) callMethod(writer http.ResponseWriter, request *http.Request) (any, error) {
+	if err := http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return nil, err
+	}
 	selected, exists := methods[strings.TrimPrefix(request.URL.Path, "/")]
 	if !exists || request.Method != http.MethodPost || request.URL.RawQuery != "" {
 		return nil, newArgumentError("the request is %.16s %.80q, expected a POST of JSON to one of /%s", request.Method,

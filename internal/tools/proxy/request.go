@@ -27,11 +27,8 @@ const (
 	maxPageSize     = 1000
 )
 
+// readBody clears the read deadline only after a complete body, because net/http reads the rest of any other.
 func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
-	controller := http.NewResponseController(writer)
-	if err := controller.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return nil, err
-	}
 	if request.ContentLength > maxSize {
 		if request.ContentLength <= maxDiscardedSize { // A caller that is still writing would see only a broken pipe.
 			_, _ = io.Copy(io.Discard, request.Body)
@@ -39,7 +36,10 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64) 
 		return nil, fmt.Errorf("%d bytes exceed this method's limit of %d", request.ContentLength, maxSize)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
-	return body, cmp.Or(err, controller.SetReadDeadline(time.Time{}))
+	if err != nil {
+		return nil, err
+	}
+	return body, http.NewResponseController(writer).SetReadDeadline(time.Time{})
 }
 
 // decodeRequest refuses whatever could silently select another vault, key or default than the caller means: an unknown

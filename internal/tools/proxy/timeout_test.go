@@ -3,6 +3,8 @@ package proxy
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -63,6 +65,28 @@ func TestShutdownFinishesACallThatProgresses(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // Time stops after the test, so timers must expire before.
 	})
+}
+
+func TestStalledRequestDelaysTheShutdownOnlyByTheTransferTimeout(t *testing.T) {
+	for _, path := range []string{"/GetKey", "/Unknown"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			callerEnd, proxyEnd := net.Pipe()
+			listener, result := make(channelListener, 1), make(chan error, 1)
+			listener <- proxyEnd
+			go func() { result <- (&Proxy{Timeout: time.Second}).Serve(ctx, listener) }()
+			protocoltest.Require(fmt.Fprintf(callerEnd, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{", path))
+			go func() { _, _ = io.Copy(io.Discard, callerEnd) }()
+			synctest.Wait()
+			cancel()
+			time.Sleep(transferTimeout + 2*time.Second)
+			if len(result) == 0 {
+				t.Errorf("a stalled request for %s blocks the shutdown", path)
+			}
+			_ = callerEnd.Close()
+			time.Sleep(time.Minute) // Time stops after the test, so timers must expire before.
+		})
+	}
 }
 
 // The SDK notices a deadline before the context's timer does, so only many polls reach that interval.
