@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -60,5 +61,19 @@ func TestCommandPromptsAndIsKilledOnATerminal(t *testing.T) {
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
 	if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), "PASS") {
 		t.Errorf("the test on a terminal failed with %v: %s", err, output)
+	}
+}
+
+func TestWrapCommandsEndAtSIGTERM(t *testing.T) {
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGTERM) // As command.RunMain does.
+	defer stop()
+	const script = "kill -TERM $PPID; sleep 10; exit 1"
+	wrapper := KeyWrapper{WrapCommand: script, UnwrapCommand: script}
+	_, wrapErr := wrapper.wrapContent(nil)
+	_, unwrapErr := wrapper.unwrapDataKey(nil)
+	for _, err := range []error{wrapErr, unwrapErr} {
+		if !errors.Is(err, errWrapCommand) || !strings.Contains(err.Error(), "terminated signal received") {
+			t.Errorf("the error is %v, expected the signal", err)
+		}
 	}
 }

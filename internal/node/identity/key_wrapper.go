@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -52,8 +54,16 @@ func newFileCipher(dataKey Secret) (_ cipher.AEAD, nonce []byte) {
 	return aead, make([]byte, aead.NonceSize())
 }
 
+// runWrapperCommand kills the command at SIGINT or SIGTERM. It can be in another process group, which does not receive
+// them, and the operations on a key file have no context.
+func runWrapperCommand(script string, input []byte) ([]byte, error) {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	return runCommand(ctx, wrapCommandTimeout, script, input)
+}
+
 func (w KeyWrapper) unwrapDataKey(wrappedKey []byte) (Secret, error) {
-	output, err := runCommand(context.Background(), wrapCommandTimeout, w.UnwrapCommand, wrappedKey)
+	output, err := runWrapperCommand(w.UnwrapCommand, wrappedKey)
 	if err != nil {
 		return Secret{}, fmt.Errorf("%w: key_unwrap_command failed: %w", errWrapCommand, err)
 	}
@@ -74,7 +84,7 @@ func (w KeyWrapper) wrapContent(plaintext []byte) ([]byte, error) {
 		return nil, errors.New("writing a wrapped key file needs both key_wrap_command and key_unwrap_command")
 	}
 	dataKey := GenerateSecret()
-	wrappedKey, err := runCommand(context.Background(), wrapCommandTimeout, w.WrapCommand, dataKey[:])
+	wrappedKey, err := runWrapperCommand(w.WrapCommand, dataKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("%w: key_wrap_command failed: %w", errWrapCommand, err)
 	}
