@@ -13,6 +13,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -81,7 +82,7 @@ type servedPage struct {
 }
 
 // fetchPage returns the next page, which may be empty, once two replicas agree on all that its entries do not prove.
-// It retries until ctx ends, or until most links refuse the archive or its certificate.
+// It retries until ctx ends, most links refuse the archive or its certificate, or the certificate's command fails.
 func (f *fetcher) fetchPage(ctx context.Context) (*servedPage, error) {
 	var candidates []*servedPage
 	for {
@@ -151,6 +152,8 @@ func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
 			return page, nil
 		case errors.Is(err, archive.ErrUnknownRecord):
 			return nil, err
+		case errors.Is(err, identity.ErrCertificateCommand) && !errors.Is(err, context.DeadlineExceeded):
+			return nil, err // Repeating a wrong PIN locks a device.
 		case ctx.Err() == nil:
 			if errors.Is(err, context.DeadlineExceeded) {
 				f.adaptToTimeout()
