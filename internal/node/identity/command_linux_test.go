@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCanceledCommandLeavesNoProcess(t *testing.T) {
@@ -41,12 +42,35 @@ func TestCanceledCommandLeavesNoProcess(t *testing.T) {
 }
 
 func TestCommandPromptsAndIsKilledOnATerminal(t *testing.T) {
-	const variable = "TEST_HAS_TERMINAL"
-	if os.Getenv(variable) != "" {
+	runOnTerminal(t, func() {
 		if output, err := runCommand(t.Context(), 30*time.Second, "head -n 1 /dev/tty", nil); string(output) != "1234\n" {
 			t.Errorf("the prompt returned %q and the error %v", output, err)
 		}
 		TestCanceledCommandLeavesNoProcess(t)
+	})
+}
+
+// A proxy that shuts down does not cancel the context of a running call.
+func TestKnownIssueTerminalInterruptEndsACommand(t *testing.T) {
+	runOnTerminal(t, func() {
+		_, stop := signal.NotifyContext(t.Context(), syscall.SIGINT)
+		defer stop()
+		knownissue.Bug{Name: "terminal-interrupt-fails-proxy-call"}.ExpectFailure(t, func() error {
+			// Ctrl-C sends SIGINT to the foreground group, whose leader is this process.
+			_, err := runCommand(t.Context(), time.Minute, "kill -INT -$PPID; true", nil)
+			if err != nil && !strings.Contains(err.Error(), "signal: interrupt") {
+				t.Fatal(err)
+			}
+			return err
+		})
+	})
+}
+
+// runOnTerminal runs the test again in a process with its own session and terminal, where it calls body.
+func runOnTerminal(t *testing.T, body func()) {
+	const variable = "TEST_HAS_TERMINAL"
+	if os.Getenv(variable) != "" {
+		body()
 		return
 	}
 	primary := protocoltest.Require(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))

@@ -270,3 +270,37 @@ func TestStatus404OfAGatewayIsRepeatedForAnUnlistedObject(t *testing.T) {
 		t.Errorf("a permanent status 404 has the error %v, expected fs.ErrNotExist", err)
 	}
 }
+
+func TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Value
+		handle := func(response http.ResponseWriter, request *http.Request) {
+			content, _ := io.ReadAll(request.Body)
+			switch {
+			case request.Header.Get("If-None-Match") != "":
+				sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
+			case request.Method == http.MethodPut:
+				if string(content) == "first" {
+					time.Sleep(time.Minute)
+				}
+				stored.Store(string(content))
+			case request.URL.Query().Has("list-type"):
+				sendListing(response)
+			default:
+				sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
+			}
+		}
+		firstErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("first"))
+		secondErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("second"))
+		time.Sleep(2 * time.Minute)
+		if !errors.Is(firstErr, ErrUnavailable) || secondErr != nil {
+			t.Fatalf("the creates have the errors %v and %v, expected a timeout and none", firstErr, secondErr)
+		}
+		knownissue.Bug{Name: "late-upload-damages-bucket"}.ExpectFailure(t, func() error {
+			if content := stored.Load(); content != "second" {
+				return fmt.Errorf("the object holds %q, expected the acknowledged content", content)
+			}
+			return nil
+		})
+	})
+}
