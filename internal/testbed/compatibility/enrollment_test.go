@@ -53,9 +53,17 @@ func TestCurrentClientReplacesASpendingKeyAtThePreviousRelease(t *testing.T) {
 	submitAction("add-tenant", "leaked", "clients/leaked.crt")
 	flags := []string{"--recovery-key", "offline.pem", "--profile", f.writeTenantProfile("leaked")}
 	f.requireOutput(append([]string{"spending-key", "enroll", "first.pem"}, flags...)...)
-	f.requireOutput(append([]string{"spending-key", "enroll", "second.pem"}, flags...)...)
+	// Too few attestations fail the command or cause a warning.
+	requireAttestation := func(keyFile string) {
+		notes, err := f.runProgram("sh", slices.Concat([]string{"-c", `exec "$0" "$@" 2>&1 >/dev/null`,
+			currentBuild.getPath("keyforge"), "spending-key", "enroll", keyFile}, flags)...)
+		if err != nil || strings.Contains(string(notes), "attest") {
+			t.Fatalf("the replacement by %s noted %q with error %v, expected enough attestations", keyFile, notes, err)
+		}
+	}
+	requireAttestation("second.pem")
 	submitAction("revoke-tenant", "leaked")
-	f.requireOutput(append([]string{"spending-key", "enroll", "third.pem"}, flags...)...)
+	requireAttestation("third.pem")
 }
 
 func TestNewCertificateResumesSigningDuringTheEnrollmentDelay(t *testing.T) {

@@ -23,9 +23,13 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 	f := version6Cluster.openCopy(t)
 	referees := f.listNames(cluster.RoleReferee)
 	nodes := append(f.listNames(cluster.RoleCoordinator), f.stored.operators...)
-	// One operator has had its key file wrapped by the previous release, and the other nodes get the settings later.
+	// One operator has a wrapped key file and its own witness_directory under the previous release. The other nodes
+	// get the wrapping later.
 	wrapped := f.stored.operators[0]
 	f.setKeyWrapping(wrapped)
+	defaultStore, movedStore := f.getNode(wrapped).DataDirectory+"-witness", filepath.Join(f.Directory, "moved-store")
+	f.requireNoError(os.Rename(defaultStore, movedStore))
+	f.prependSettings(wrapped, fmt.Sprintf("witness_directory = %q\n", movedStore))
 	f.startReadyNodes(previous, f.listActiveNodes()...)
 	stopArchivist := f.startArchivist(currentBuild, refereeArchiveName)
 	load := f.startLoad(spendingKeyName)
@@ -88,6 +92,10 @@ func TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest(t *testing.T) {
 			_, err := os.Stat(path)
 			return err == nil
 		})
+	}
+
+	if _, err := os.Stat(defaultStore); err == nil {
+		t.Errorf("a program has ignored the witness_directory of %s", wrapped)
 	}
 
 	load.step.Store("return of the previous release")
