@@ -877,3 +877,16 @@ Two gaps remain. Neither was reproduced:
 
 - **An unused last resort.** The dry run of `referee recover` sends the signed action to every replica. A compromised one could already stop the witnesses with it, until the next recovery. It can now also stop only signatures, by sending it to the operators that are no witnesses, and only their logs show that. The manual now states this limit.
 - **A checked index of the lost ledger** still counts if it is below the size of the new ledger, and reaches the leader after the commit, before the operator has the certified record. A replica sends that record before its announcement, so an operator that returns later is affected only while no replica has proved the record since its start. The leader could then prune a disputed generation that this operator has not checked. No key depends on such an entry. Closing the gap needs the recovery's term in each heartbeat.
+
+## With protocol version 7
+
+Models that had not written the changes read the tests that the fixes changed. They found these weaker than the fixed behavior allows, and they are not restored yet:
+
+- The simulation's `waitForUpgrade` also delays the disasters of a version 6 ledger, which can be restored. `monitorDeletedStores` takes the number of confirmed replicas from the product, instead of counting restarts. `mayBeLost` never resets.
+- The test of crash images with an unsynced WAL checksum was deleted with that option, although a disk of 0.5.0 can have one.
+- `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which still exits.
+- `TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` sends no pinned size, and so misses the action that a pinned operator also receives.
+- The API's tests of approvers run at the latest version only.
+- The ported scripts for the witness set exercise the pause of losses, and not the filling of the set.
+
+Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes of the upgrade and the key file changed.

@@ -35,7 +35,7 @@ Only the last was built. The others were rejected on paper.
 
 A create takes one more round trip to the 21st fastest member, and that member's sync. It also needs 21 members after the key is issued, so with ten faulty members it waits for one that crashes at that moment.
 
-The runs used 300 operators on 32 cores that other work kept at a load average of 50 to 175. So rates and tails are mostly noise, and only the CPU time at similar rates can be compared. **They must be repeated on an idle machine.** "Before" is the parent of ed13af52.
+The runs used 300 operators on 32 cores that other work kept at a load average of 50 to 175. So rates and tails are mostly noise, and only the CPU time at similar rates can be compared. "Before" is the parent of ed13af52.
 
 | workload | before | after |
 |---|---|---|
@@ -51,3 +51,19 @@ The runs used 300 operators on 32 cores that other work kept at a load average o
 - From 100 keys a second in a busy cluster, the batches are as large as before, and the one run that reached that rate cost no more CPU time. Each create then waits up to 500 ms, or 1.5 s in a pool of 3,000, so a client needs more outstanding requests for the same rate.
 
 *Wrong guess:* that one ramp up to 500 keys a second would do. Under `flood` it raised the CPU time per key from 89 and 88 ms to 112 and 121, and the rate fell by 28 and 34%. A busy cluster now reaches the full interval at 100.
+
+### On an idle machine
+
+These runs alternated with dbe2ef61 on 32 cores, so they include every other fix since. The rates are of 4df23f04, and the latencies of 3587be11.
+
+| workload | dbe2ef61 | after |
+|---|---|---|
+| `flood`, thousand keys an hour | 742; 747; 829 | 649; 821; 892 |
+| Its CPU time per key, ms | 121; 116; 107 | 126; 110; 105 |
+| Its steal time, % | 1; 3; 0 | 6; 0; 0 |
+| `mixed`, thousand keys an hour | 1,148; 1,140; 1,271 | 1,121; 1,021; 1,086 |
+| Its CPU time per key, ms | 73; 77; 71 | 76; 82; 82 |
+| `peak-worst-delay`, p50, ms | 306; 306; 306 | 312; 310; 310 |
+| Its p99, ms | 367; 331; 329 | 327; 340; 336 |
+
+The honest rate fell by 2 to 15%, with up to 15% more CPU time per key. `flood` is within the noise. The median latency rose by 4 to 6 ms. The rate of 60 keys a second was not repeated.

@@ -23,3 +23,5 @@ A longer constant only moves the threshold, and lengthens a stall. Count receive
 ## Test
 
 `TestKnownIssueECDSANeverCompletesOnAThinCoordinatorLink`.
+
+The reproduction on real processes passed once without a fix, on a loaded machine: it signed after 45 s and 242 MB, where 72 MB are needed.

@@ -22,7 +22,7 @@ The 0.5.0 program keeps the bug for an upgrade from 0.4.0. Its nodes run again o
 
 `TestLoadedClusterRollsBackAndUpgradesWithoutAFailedRequest` in `internal/testbed/compatibility` wraps one key file before the installation and the others during it. `TestPreviousProgramReceivesEveryOtherSettingResolved` is in `internal/tools/upgrade`. Both fail without the fix.
 
-The reproduction script asserts that the ledger is at version 5 before the selection. It passes in a copy that expects 6.
+The reproduction script names versions 5 and 6. It passes in a copy that names 6 and 7.
 
 ## Cost
 

@@ -1,6 +1,11 @@
 package simulation
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+)
 
 // Each seed once reported a violation, which the file of its name in journal/bugs explains.
 func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
@@ -46,4 +51,15 @@ func TestEarlierFalseSignatureDoesNotPreventAFork(t *testing.T) {
 				result.Forks)
 		}
 	}
+}
+
+func TestKnownIssueCheckTakesACopiedForkForTheHistory(t *testing.T) {
+	t.Parallel()
+	knownissue.Bug{Name: "simulation-takes-copied-fork-for-history"}.ExpectFailure(t, func() error {
+		violation := RunSeed(302229, Options{}).Violation
+		if violation != nil && !strings.Contains(violation.Error(), "differs from the one that was applied first") {
+			t.Errorf("the seed has another violation: %v", violation)
+		}
+		return violation
+	})
 }
