@@ -1,4 +1,6 @@
-# A server without conditional writes took no backup
+# A server without conditional writes takes no backup
+
+This bug is open.
 
 ## Found by
 
@@ -14,14 +16,10 @@ A model that tested backups to object storage with real processes and a mock of 
 
 ## Fix
 
-After that refusal, the process reads each name before it writes it without the header. So a second writer usually exits there too.
+One attempt was undone. After that refusal, 5f8d9135 read each name and then wrote it without the header, for two more requests per page. The reproduction passed. But [a late upload then replaced a verified page](late-upload-damages-archive-without-conditional-writes.md), and a recorded backup permits erasures and pruning. A command that fails at once is the smaller bug.
 
-**Still open:** two writers that both read before either writes replace each other's page. Such a server has no operation that could exclude one of them. Letting readers follow the names and skip overlapping pages was considered, and not built: the chain still ends early if the writer of the surviving page stops.
+Letting readers follow the names and skip overlapping pages was considered, and not built: the chain still ends early if the writer of the surviving page stops. The fix left to try is a name that includes the page's end, which needs no conditional write.
 
 ## Test
 
-`TestCreateWithoutConditionalWritesReplacesNothing` fails without the fix. `TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites` shows the rest.
-
-## Cost
-
-Two more requests per page on such a server.
+`TestKnownIssueServerThatRefusesConditionalWritesStoresNothing` in `internal/storage/objectstore` is an expected failure. `TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites` shows two writers on a server that ignores the header.

@@ -18,7 +18,7 @@ The procedure and its command copy all heads first, and the changelog has the up
 
 ## Test
 
-The tester's script, changed to follow the new procedure, yields a valid copy. There is no Go test, because no code has changed.
+The reproduction script, changed to follow the new procedure, yields a valid copy. There is no Go test, because no code has changed.
 
 ## Cost
 

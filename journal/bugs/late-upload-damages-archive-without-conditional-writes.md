@@ -10,11 +10,11 @@ On a mock, an upload stalled, and `referee backup` ended at its timeout. The nex
 
 ## Cause
 
-A page's name is only its start, and its length depends on the run. [Without conditional writes](bucket-without-conditional-writes-takes-no-backup.md), `CreateObject` reads and then writes. Release 0.5.0 takes no backup on such a server.
+A page's name is only its start, and its length depends on the run. On a server that [refuses conditional writes](bucket-without-conditional-writes-takes-no-backup.md), `CreateObject` read and then wrote.
 
 ## Fix
 
-Not fixed, and not attempted for lack of time. With the page's end in its name, a late upload could replace nothing. That changes the format and every reader, and 0.5.0 could not restore the result. Refusing such servers again would leave their users without a backup.
+That fallback is removed, so such a server takes no backup, as in 0.5.0. The bug stays open, as in 0.5.0, for a server that silently ignores the header. With the page's end in its name, a late upload could replace nothing. That changes the format and every reader, and 0.5.0 could not restore the result.
 
 ## Test
 

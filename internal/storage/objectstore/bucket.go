@@ -14,11 +14,9 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"path"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -61,8 +59,6 @@ type Bucket struct {
 	options   Options
 	client    minio.Core
 	transport *endpointTransport
-	// lacksConditionalWrites is set once the server has refused one.
-	lacksConditionalWrites atomic.Bool
 }
 
 // Object describes a stored object. Name omits the prefix.
@@ -196,27 +192,18 @@ func (b *Bucket) WriteObject(ctx context.Context, name string, content []byte) e
 	return b.putObject(ctx, name, content, minio.PutObjectOptions{})
 }
 
-// CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. Without
-// conditional writes on the server, it can replace an object that another process creates during the call.
+// CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. A server
+// that ignores conditional writes replaces it instead, and one that refuses them stores nothing.
 func (b *Bucket) CreateObject(ctx context.Context, name string, content []byte) error {
-	if !b.lacksConditionalWrites.Load() {
-		var options minio.PutObjectOptions
-		options.SetMatchETagExcept("*")
-		err := b.putObject(ctx, name, content, options)
-		if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusNotImplemented {
-			b.lacksConditionalWrites.Store(true)
-		} else if !errors.Is(err, fs.ErrExist) {
-			return err
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := b.putObject(ctx, name, content, options)
+	if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
+		if stored, readErr := b.ReadObject(ctx, name); readErr != nil || bytes.Equal(stored, content) {
+			return readErr
 		}
 	}
-	stored, err := b.ReadObject(ctx, name)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && b.lacksConditionalWrites.Load():
-		return b.WriteObject(ctx, name, content)
-	case err != nil || bytes.Equal(stored, content): // The response to an earlier attempt may have been lost.
-		return err
-	}
-	return fmt.Errorf("write %s/%s: %w", b, name, fs.ErrExist)
+	return err
 }
 
 func (b *Bucket) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {

@@ -137,31 +137,24 @@ func TestAccessDeniedMeansAbsenceOnlyForAnUnlistedObject(t *testing.T) {
 	}
 }
 
-func TestCreateWithoutConditionalWritesReplacesNothing(t *testing.T) {
-	var refusalCount atomic.Int32
-	var stored atomic.Value
+func TestKnownIssueServerThatRefusesConditionalWritesStoresNothing(t *testing.T) {
 	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
-		content, _ := io.ReadAll(request.Body)
+		_, _ = io.Copy(io.Discard, request.Body)
 		switch {
 		case request.Header.Get("If-None-Match") != "":
-			refusalCount.Add(1)
 			sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
-		case request.Method == http.MethodPut:
-			stored.Store(string(content))
 		case request.URL.Query().Has("list-type"):
 			sendListing(response)
-		case stored.Load() == nil:
+		case request.Method != http.MethodPut:
 			sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
-		default:
-			sendObject(response, stored.Load().(string))
 		}
 	})
-	firstErr := bucket.CreateObject(t.Context(), "page", []byte("first"))
-	secondErr := bucket.CreateObject(t.Context(), "page", []byte("second"))
-	if firstErr != nil || !errors.Is(secondErr, fs.ErrExist) || stored.Load() != "first" || refusalCount.Load() != 1 {
-		t.Errorf("the creates have the errors %v and %v, and stored %v after %d refusals", firstErr, secondErr,
-			stored.Load(), refusalCount.Load())
+	if err := bucket.WriteObject(t.Context(), "other", []byte("content")); err != nil {
+		t.Fatalf("an unconditional write has the error %v", err)
 	}
+	knownissue.Bug{Name: "bucket-without-conditional-writes-takes-no-backup"}.ExpectFailure(t, func() error {
+		return bucket.CreateObject(t.Context(), "page", []byte("content"))
+	})
 }
 
 func TestRetryTimeoutBoundsTheWaitForAStalledServer(t *testing.T) {
@@ -210,8 +203,6 @@ func TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites(t *testing.
 	handle := func(response http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		switch {
-		case request.Header.Get("If-None-Match") != "":
-			sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
 		case request.Method == http.MethodPut: // Neither write takes effect before both have arrived.
 			writes.Done()
 			writes.Wait()
@@ -277,8 +268,6 @@ func TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites(t *testing
 		handle := func(response http.ResponseWriter, request *http.Request) {
 			content, _ := io.ReadAll(request.Body)
 			switch {
-			case request.Header.Get("If-None-Match") != "":
-				sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
 			case request.Method == http.MethodPut:
 				if string(content) == "first" {
 					time.Sleep(time.Minute)
