@@ -179,3 +179,13 @@ func TestOtherRolesReportADamagedKeyFileUntilItIsRestored(t *testing.T) {
 	f.writeKeys(f.keys)
 	f.requireWarning("")
 }
+
+func TestFilledKeyFileIsOwnerOnly(t *testing.T) {
+	f := newKeyFileFixture(t, true, 1, 2)
+	f.requireSuccess(errors.Join(os.Truncate(f.path, 0), os.Chmod(f.path, 0o664)))
+	f.requireWarning("has restored the key file")
+	f.requireEpochs(1, 2)
+	if mode := protocoltest.Require(os.Stat(f.path)).Mode(); mode != 0o600 {
+		t.Errorf("the mode is %s, expected 0600", mode)
+	}
+}

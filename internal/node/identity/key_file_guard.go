@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 )
@@ -168,6 +169,11 @@ func (g *KeyFileGuard) writeKeyFile(update func(*KeyFile) error, keepsErasures b
 		if keys, defect, err = g.mergeContent(content, keepsErasures); err != nil {
 			return nil, err
 		}
+		if defect != nil {
+			if err := removeGroupAccess(path); err != nil {
+				return nil, err
+			}
+		}
 		if err := update(keys); err != nil {
 			return nil, err
 		}
@@ -181,4 +187,12 @@ func (g *KeyFileGuard) writeKeyFile(update func(*KeyFile) error, keepsErasures b
 	}
 	g.held, g.heldDigest, g.repairCause = keys.cloneKeys(), sha256.Sum256(written), cmp.Or(defect, g.repairCause)
 	return keys, nil
+}
+
+// removeGroupAccess is for a file that another program has created, whose mode its replacement would inherit.
+func removeGroupAccess(path string) error {
+	if info, err := os.Stat(path); err != nil || info.Mode()&0o070 == 0 {
+		return err
+	}
+	return os.Chmod(path, 0o600)
 }
