@@ -14,7 +14,7 @@ The leader [finds removals](voided-approval-returns-with-its-approver.md) by com
 
 ## Fix
 
-A returned link counts as a removal of each of its approvers. Counting the last resort itself would have voided the requests of all tenants, most of which have lost no link.
+A returned link counts as a removal of each of its approvers, and [later of every key](voided-approval-of-unlisted-approver-returns.md). Counting the last resort itself would have voided the requests of all tenants, most of which have lost no link.
 
 ## Test
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
@@ -363,6 +364,38 @@ func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
 		time.Sleep(time.Second)
 		requireResult(approvedAgain, "voids its approval")
 		requireResult(createRequest("first", "third"), errAdmitted.Error())
+	})
+}
+
+// The ledger lacks the link that added the third approver, and the returned link has removed it.
+func TestReturnedLinkVoidsTheApprovalOfAnUnlistedApprover(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		restored := client.ApprovalPolicy{Quorum: 1, Approvers: twoApprovers.Approvers}
+		extended := client.ApprovalPolicy{Quorum: 1, Approvers: threeApprovers.Approvers}
+		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("spending"), restored, recoveryKey))
+		s.issueTenantKey("alice", "vault")
+		createRequest := func() *client.SignatureRequest {
+			return protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
+				client.RequestContent{Message: []byte("payment")}))
+		}
+		requireResult := func(request *client.SignatureRequest, expectedText string) {
+			t.Helper()
+			requireSuccess(t, request.Approve(deriveSigner("third approver")))
+			requireError(t, selectError(host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"),
+				client.PSBTOptions{})), client.ErrConflict, expectedText)
+		}
+		// The request file lists the third approver, as one that was created under the lost link does.
+		encodeApprover := func(name string) []byte { return fmt.Appendf(nil, "%x", ledgertest.EncodeKey(deriveSigner(name))) }
+		voided := protocoltest.Require(client.ParseSignatureRequest(bytes.ReplaceAll(createRequest().Encode(),
+			encodeApprover("second approver"), encodeApprover("third approver"))))
+		time.Sleep(time.Minute)
+		s.fixture.CommitCommand(s.newLinkCommand(s.prepareLink(t, "returned", &restored)))
+		time.Sleep(time.Minute)
+		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), extended, recoveryKey))
+		requireResult(voided, "voids its approval")
+		requireResult(createRequest(), errAdmitted.Error())
 	})
 }
 

@@ -38,6 +38,8 @@ type recentLinkIndex struct {
 	// policies holds the policy of each tenant's last link, and removalTimes the time of each approver's last removal.
 	policies     map[string]*protocol.ApprovalPolicy
 	removalTimes map[tenantApprover]record.Timestamp
+	// returnTimes holds the time of each tenant's last link that an operator has returned.
+	returnTimes map[string]record.Timestamp
 }
 
 type tenantApprover struct{ tenant, key string }
@@ -48,6 +50,7 @@ func (x *recentLinkIndex) addNewRecords(view *ledger.View) error {
 		x.recovery, x.nextIndex, x.barrierTime, x.lossTime = recovery, 0, 0, 0
 		x.linkTimes, x.signedIndices = make(map[string]record.Timestamp), make(map[string]uint64)
 		x.policies, x.removalTimes = make(map[string]*protocol.ApprovalPolicy), make(map[tenantApprover]record.Timestamp)
+		x.returnTimes = make(map[string]record.Timestamp)
 	}
 	if x.nextIndex >= view.GetRetentionEndIndex() {
 		return nil
@@ -73,13 +76,15 @@ func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHis
 }
 
 // readRemovalTime returns the time of the last link that has removed approver from the policy of tenant, or 0.
+// A returned link counts for every key: operators return only the highest link, and lost ones may have added and
+// removed any approver.
 func (x *recentLinkIndex) readRemovalTime(
 	view *ledger.View, tenant string, approver protocol.SpendingKey,
 ) (record.Timestamp, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	err := x.addNewRecords(view)
-	return x.removalTimes[tenantApprover{tenant, string(approver)}], err
+	return max(x.removalTimes[tenantApprover{tenant, string(approver)}], x.returnTimes[tenant]), err
 }
 
 func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *record.Record) {
@@ -95,19 +100,17 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 		return
 	}
 	tenant, policy := body.Chain.Root.Tenant, body.Chain.GetHighestLink().Policy
-	for _, listed := range []*protocol.ApprovalPolicy{x.policies[tenant], policy} {
-		if listed == nil {
-			continue
-		}
-		for _, approver := range slices.Concat(listed.Approvers, listed.RequiredApprovers) {
-			// Operators return only the highest link, so a lost one before it may have removed any approver.
-			if body.IsReturned || policy == nil || !policy.HasApprover(approver) {
+	if previous := x.policies[tenant]; previous != nil {
+		for _, approver := range slices.Concat(previous.Approvers, previous.RequiredApprovers) {
+			if policy == nil || !policy.HasApprover(approver) {
 				x.removalTimes[tenantApprover{tenant, string(approver)}] = entry.Time
 			}
 		}
 	}
 	x.linkTimes[tenant], x.policies[tenant] = entry.Time, policy
-	if !body.IsReturned { // Another operator may still return a higher link.
+	if body.IsReturned { // Another operator may still return a higher link, so signedIndices is unchanged.
+		x.returnTimes[tenant] = entry.Time
+	} else {
 		x.signedIndices[tenant] = index
 	}
 }
