@@ -17,11 +17,11 @@ must also accept a link whose signer could not know of one that a last resort ha
 | Holders remember replaced keys | A stored ledger may have returned to an earlier key on purpose, and it does nothing for removed approvers |
 | Holders compare with the time at which they stored the link | A holder that catches up late then refuses the next valid link |
 | Compare the times that the sequences encode | Needs no new format, and covers links of 0.5.0. Alone, it fails if the replacement was requested first and waited for its signature, and with a fast clock |
-| That, and a stated policy gets the earliest time after everything that its signer knows (chosen) | The time then names the predecessor. Two changes of one state tie, and any replacement that follows the state is later. No clock decides, and no format, checker or offline machine changes |
+| That, and a stated policy gets the earliest time after everything that its signer knows (chosen) | The time then names the predecessor. Two changes of one state tie, and any replacement that follows the state is later. No clock dates a stated policy, and no format, checker or offline machine changes |
 
 The earliest time follows three records, and the referee reports it:
 
-- The highest link's. The API refuses earlier times, which also orders the links that older clients date by their clocks.
+- The highest link's. The API refuses earlier times, which also orders the links that clients date by correct clocks.
 - The latest last resort, so that the link outranks lost ones.
 - The selection of version 7. The first design lacked it. A new change of approvers would then have had a lower epoch
   than one that 0.5.0 had signed earlier.
@@ -55,6 +55,10 @@ Each was read for what it does after a later change.
 in seeded orders, through the API and past it.
 
 ## What remains
+
+A link that copies the policy is still dated by its host's clock, so [a fast clock](bugs/fast-clock-link-restores-replaced-key.md)
+outranks the replacements within its lead. The SDK cannot tell a record in the future from [its own slow
+clock](bugs/slow-clock-refuses-replacement-after-last-resort.md), and then uses a time that the API refuses.
 
 Two links that both wait are ordered only by the API if a clock dated the second one: under version 6, or by a client of
 0.5.0. A holder sees the same two sequences if that signer did know of the first link, so it cannot refuse. One more
