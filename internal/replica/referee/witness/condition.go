@@ -79,7 +79,7 @@ func (w *writer) computeCondition() (condition machine.WitnessCondition) {
 	}
 	condition.LeaseExpiry = w.computeLeaseExpiry(sets)
 	condition.Rollback = w.checkRollback(append(sets[:1:1], w.listSelectionSets()...))
-	condition.Shortage = cmp.Or(condition.Rollback, w.checkQuorum(sets[0]), w.checkAnchors(sets))
+	condition.Shortage = cmp.Or(condition.Rollback, w.checkQuorum(sets[0]), w.checkAnchors(w.listPolledSets()))
 	condition.SelectionRefusal = w.checkSelection()
 	switch {
 	case w.isFenced(sets):

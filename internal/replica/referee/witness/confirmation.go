@@ -50,7 +50,11 @@ func (w *writer) isConsistent(report *message.HeadReport) bool {
 // only if the replicas' own state rules out a rollback. A ledger that awaits an upgrade also needs the set of that,
 // because the disks may be copies from before it.
 func (w *writer) hasConsistentHeads(sets []*witnessSet) bool {
-	return len(sets) > 0 && !slices.ContainsFunc(slices.Concat(sets, w.listSelectionSets()), func(set *witnessSet) bool {
+	if len(sets) == 0 {
+		return false
+	}
+	sets = slices.Concat(sets, w.listSelectionSets())
+	return !slices.ContainsFunc(sets, func(set *witnessSet) bool {
 		return w.countReports(set, w.isConsistent) < set.quorum.AcknowledgementCount
 	}) && (w.hasAnchoredHeads(sets) || w.hasConfirmedReplicas() || w.hasUnwitnessedReplicas())
 }

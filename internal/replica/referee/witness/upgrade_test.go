@@ -3,6 +3,7 @@ package witness_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func startVersion6Cluster(t *testing.T) *refereetest.Cluster {
@@ -110,6 +112,61 @@ func TestSmallSetAloneConfirmsNoLedgerThatAwaitsTheUpgrade(t *testing.T) {
 	c.Loop.Advance(5 * time.Second)
 	c.RequireSuccess(f.waitForResult(c.Leader.RequestReadBarrier))
 	selectVersion7(c)
+}
+
+// Operator 3 is the small set, operators 0 and 1 have empty stores, and operator 2 reports later entries.
+func TestSmallSetAndEmptyStoresConfirmNoLedgerThatAwaitsTheUpgrade(t *testing.T) {
+	c := startVersion6Cluster(t)
+	commitAvailability(c, record.AvailabilityLost, 0, 1, 2)
+	c.Loop.Advance(5 * time.Second)
+	c.RequireEqual("the witness count", len(c.Leader.GetView().GetWitnessSet().Members), 1)
+	firstName := c.Genesis.Operators[0].Name
+	firstDisk := c.WitnessDisks[firstName]
+	f := &fixture{Cluster: c}
+	f.witnesses = append(f.witnesses, c.Genesis.Operators[2].SigningKey)
+	f.modifyHeadReports(1, func(_ *refereetest.Message, report *message.HeadReport) { report.Head.Size += 1000 })
+	c.RestartAllReplicas()
+	c.EmptyWitnessStore(0)
+	c.EmptyWitnessStore(1)
+	c.WaitForLeader()
+	c.Loop.Advance(5 * time.Second)
+	refused := c.RequireRefusal(f.waitForResult(c.Leader.RequestReadBarrier), refusal.NoQuorum)
+	if !strings.Contains(refused.Message, "2 of the 4 witnesses have lost their stores") {
+		t.Fatalf("the refusal is %q, expected it to name the lost stores", refused.Message)
+	}
+	c.RequireRefusal(c.Leader.CheckSelectionConditions(true), refusal.InProgress)
+
+	c.Intercept, c.WitnessDisks[firstName] = nil, firstDisk
+	c.RestartOperator(0)
+	c.Loop.Advance(5 * time.Second)
+	c.RequireSuccess(f.waitForResult(c.Leader.RequestReadBarrier))
+	selectVersion7(c)
+}
+
+// The admitted operator shares the failure domain of operator 3, so it is no witness until that operator is lost.
+func TestKnownIssueWitnessedAdmissionBlocksTheSelection(t *testing.T) {
+	const name = "admitted"
+	c := startVersion6Cluster(t)
+	admit := &record.Admit{Admission: ledgertest.NewAdmission(c.Genesis, name, c.Genesis.Operators[3].FailureDomain)}
+	commitBody(c, admit.ProveTicket(c.Genesis.ClusterID, c.KeyFiles[c.Leader.GetStatus().Name].DeriveVRFKey()))
+	c.StartOperator(name)
+	commitBody(c, &record.RegisterEpoch{Operator: 4, Keys: protocol.NewKeyring(c.Genesis.ClusterID,
+		c.KeyFiles[name].SigningKey, 1, protocol.Secret{1}).GetEpochKeys()})
+	c.Loop.Advance(5 * time.Second)
+	view := c.Leader.GetView()
+	c.RequireEqual("the witnessed size", int(c.Leader.GetStatus().Witnessing.WitnessedSize), int(view.Size))
+	if members := view.GetWitnessSet().Members; slices.Contains(members, 4) {
+		t.Fatalf("the witnesses are %v, expected the domain limit to exclude operator 4", members)
+	}
+	commitOutage(c)
+	c.Loop.Advance(5 * time.Second)
+	knownissue.Bug{Name: "witnessed-admission-blocks-the-upgrade"}.ExpectFailure(t, func() error {
+		err := c.Leader.CheckSelectionConditions(true)
+		if err != nil && !strings.Contains(err.Error(), "the admission of "+name) {
+			t.Fatalf("the refusal is %q, expected it to name the admission", err)
+		}
+		return err
+	})
 }
 
 func TestRestoreEndsInASmallSetThatThePoolHasNotReplaced(t *testing.T) {
