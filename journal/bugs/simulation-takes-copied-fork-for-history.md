@@ -4,7 +4,7 @@ This bug is open. It is in the simulation's check, and not in the product.
 
 ## Found by
 
-Seed 302229.
+Seeds 302229 and 310149. They were the only failures among seeds 300000 to 302499 at 3587be11, and 310000 to 311799 at fafc74a0.
 
 ## Symptom
 
