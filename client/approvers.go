@@ -111,8 +111,8 @@ func (c *Client) enrollFirstLink(
 	}
 	defer clear(discardedKey)
 	root := protocol.ChainRoot{Tenant: status.GetTenant(), SpendingKey: []byte(firstKey), RecoveryKey: signerKey}
-	link := protocol.ChainLink{Sequence: computeLinkSequence(status, new(TrustedChain), true), SpendingKey: key,
-		Policy: policy}
+	link := protocol.ChainLink{Sequence: computeLinkSequence(status, new(TrustedChain), recoveryKey, true),
+		SpendingKey: key, Policy: policy}
 	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{protocol.CredentialChain{Root: root}, link})
 	if err != nil {
 		return nil, err
@@ -133,6 +133,7 @@ func (c *Client) enrollFirstLink(
 	}
 	trusted, err := c.selectChain(status, signerKey)
 	if err == nil {
+		c.saveSignedLink(trusted, link)
 		status, err = c.activateLink(ctx, trusted, link, signed)
 	}
 	if err != nil {

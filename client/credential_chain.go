@@ -359,20 +359,33 @@ func (c *Client) extendChain(
 	if err := link.CheckKeyReuse(append(chain.ListLinks(), trusted.listSignedLinks()...)...); err != nil {
 		return nil, newConflictError("%v", err)
 	}
-	link.Sequence = computeLinkSequence(status, trusted, stated != nil)
+	link.Sequence = computeLinkSequence(status, trusted, recoveryKey, stated != nil)
 	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
 	if err != nil {
 		return nil, err
 	}
+	c.saveSignedLink(trusted, link)
+	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline {
+		// The referee orders links by their times, which this host's clock may have advanced. A failed read must not
+		// prevent the replacement.
+		latest, err := c.readLinkToExtend(ctx)
+		if err == nil && latest.GetLinkSequence() > current.Sequence && !showsLink(latest, &link) {
+			return nil, newSupersededLinkError(latest)
+		}
+	}
 	return c.activateLink(ctx, trusted, link, signed)
+}
+
+// saveSignedLink precedes the submission of link, because a replica can keep it, whatever it answers.
+func (c *Client) saveSignedLink(trusted *TrustedChain, link protocol.ChainLink) {
+	trusted.addSignedLink(wire.Encode(&link))
+	logUnsavedChain(c.chains.saveChain(new(*trusted)))
 }
 
 // activateLink submits link with the recovery key's signature, and waits for the operators' attestations.
 func (c *Client) activateLink(
 	ctx context.Context, trusted *TrustedChain, link protocol.ChainLink, signed protocol.SpendingSignature,
 ) (*SpendingKeyStatus, error) {
-	trusted.addSignedLink(wire.Encode(&link)) // A replica can keep the link, whatever it answers.
-	logUnsavedChain(c.chains.saveChain(new(*trusted)))
 	link.Signature = signed.Value
 	_, submitErr := c.submitLink(ctx, link)
 	// A retry conflicts with an attempt that was committed, so the status decides.
@@ -395,11 +408,14 @@ func (c *Client) activateLink(
 
 // computeLinkSequence returns the sequence of the link after the one in status. A link that states a policy gets the
 // earliest time that the referee accepts, so that it outranks no link that takes effect before it is submitted.
-func computeLinkSequence(status *SpendingKeyStatus, trusted *TrustedChain, statesPolicy bool) uint64 {
+func computeLinkSequence(
+	status *SpendingKeyStatus, trusted *TrustedChain, recoveryKey crypto.Signer, statesPolicy bool,
+) uint64 {
 	current, now := convertHighestLink(status), time.Now()
 	minTime := time.Unix(int64(status.GetNextPolicyEpoch()), 0)
-	// An offline machine would refuse the time of a record that a fast clock has dated.
-	if minTime.Unix() == 0 || minTime.After(now.Add(maxClockLag/2)) || !statesPolicy && minTime.Before(now) {
+	// The machine with the recovery key limits the time that replicas can claim, by its own clock.
+	_, isOffline := recoveryKey.(*OfflineSigner)
+	if minTime.Unix() == 0 || !isOffline && minTime.After(now.Add(maxClockLag)) || !statesPolicy && minTime.Before(now) {
 		minTime = now
 	}
 	if !statesPolicy {

@@ -219,6 +219,24 @@ func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
 	requireErrorText(t, getError(f.client.GrantExport(t.Context(), "lost", signer, options)), "is invalid")
 }
 
+// The replicas report a last resort that is ahead of the host's clock, because that is slow or because they lie.
+func TestOnlyTheMachineWithTheRecoveryKeyLimitsTheReportedTime(t *testing.T) {
+	for _, c := range []struct {
+		lead             time.Duration
+		signer           crypto.Signer
+		usesReportedTime bool
+	}{{4 * time.Minute, ownRecoveryKey, true}, {time.Hour, ownRecoveryKey, false}, {time.Hour, new(OfflineSigner), true}} {
+		status := &SpendingKeyStatus{NextPolicyEpoch: uint32(time.Now().Add(c.lead).Unix())}
+		for _, statesPolicy := range []bool{false, true} {
+			link := protocol.ChainLink{Sequence: computeLinkSequence(status, new(TrustedChain), c.signer, statesPolicy)}
+			if (link.GetTime() >= uint64(status.GetNextPolicyEpoch())) != c.usesReportedTime {
+				t.Errorf("with a lead of %v, the link of a %T has time %d, and the reported one is %d", c.lead, c.signer,
+					link.GetTime(), status.GetNextPolicyEpoch())
+			}
+		}
+	}
+}
+
 func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 	forgedChain := protocol.CredentialChain{Latest: &protocol.ChainLink{Sequence: math.MaxUint64 - 1}}
 	inOneHour := uint64(time.Now().Add(time.Hour).UnixMilli())

@@ -20,7 +20,7 @@ import (
 const (
 	// offlineLifetime is the time in which a person carries a request to an offline machine, and its signature back.
 	offlineLifetime = protocol.MaxExportLifetime / 2
-	// maxClockLag is how far the clock of an offline machine may be behind that of the host that sent the request.
+	// maxClockLag is how far the clock of a machine that signs may be behind that of the request's author.
 	maxClockLag = 5 * time.Minute
 )
 
@@ -85,17 +85,22 @@ func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Dig
 // checkSequence keeps replicas or a compromised host from obtaining a link that outranks those that the tenant signs
 // later. They could withhold it, and bring its spending key back after a replacement.
 func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
-	now, current := time.Now(), s.Chain.GetHighestLink()
-	limit := current.ComputeNextSequence(now.Add(maxClockLag))
-	if s.startsPolicyEpoch() {
-		limit = current.ComputeNextEpochSequence(now.Add(maxClockLag))
-	}
-	if s.Link.Sequence > limit {
+	now := time.Now()
+	if limit := s.computeSequence(now.Add(maxClockLag)); s.Link.Sequence > limit {
 		return fmt.Errorf("the link's sequence is %d, expected at most %d; it encodes a time, so set this "+
 			"machine's clock if it is not %s now, and otherwise distrust the host that sent the request", s.Link.Sequence,
 			limit, now.UTC().Format(time.RFC3339))
 	}
 	return s.Chain.VerifyLink(clusterID)
+}
+
+// computeSequence returns the sequence that Link would have if it were requested at requestTime.
+func (s *linkStatement) computeSequence(requestTime time.Time) uint64 {
+	current := s.Chain.GetHighestLink()
+	if s.startsPolicyEpoch() {
+		return current.ComputeNextEpochSequence(requestTime)
+	}
+	return current.ComputeNextSequence(requestTime)
 }
 
 func (s *linkStatement) startsPolicyEpoch() bool {
@@ -195,8 +200,20 @@ func (r *RecoveryRequest) String() string {
 	return fmt.Sprintf("in cluster %s, %s", r.clusterID, r.statement.describeEffect())
 }
 
-// SignRequest returns the signature of recoveryKey.
+// GetSigningDelay returns how long SignRequest waits, at most five minutes. A link that is signed before its own time
+// could be withheld, and would outrank the replacements until that time.
+func (r *RecoveryRequest) GetSigningDelay() time.Duration {
+	link, isLink := r.statement.(*linkStatement)
+	if !isLink || link.Link.Sequence <= link.computeSequence(time.Now()) {
+		return 0
+	}
+	// A correct host dates a link up to one second ahead.
+	return max(time.Until(time.Unix(int64(link.Link.GetTime())-1, 0)), 0)
+}
+
+// SignRequest returns the signature of recoveryKey, after GetSigningDelay.
 func (r *RecoveryRequest) SignRequest(recoveryKey crypto.Signer) (Hex, error) {
+	time.Sleep(r.GetSigningDelay())
 	signed, err := protocol.NewSpendingSignature(recoveryKey, r.statement.ComputeDigest(r.clusterID))
 	if err == nil && string(signed.Key) != string(r.signer) {
 		return nil, newArgumentError(fmt.Errorf("the request is for recovery key %x, not %x", r.signer, signed.Key))

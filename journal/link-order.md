@@ -27,7 +27,7 @@ The earliest time follows three records, and the referee reports it:
   than one that 0.5.0 had signed earlier.
 
 A record's time is the leader's claim. One that lies in the future would block every replacement, since an offline
-machine refuses such a link. So the API ignores it beyond a minute, and the SDK beyond 150 s, and that check is not a
+machine refuses such a link. So the API ignores it beyond a minute, and reports none beyond 290 s, and that check is not a
 ledger rule.
 
 A link with the current spending key is exempt from the comparison. After a last resort, a tenant may confirm its key
@@ -54,11 +54,22 @@ Each was read for what it does after a later change.
 `TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures` delivers links, approved requests, enrollments and cancellations
 in seeded orders, through the API and past it.
 
+## Clocks
+
+A link that copies the policy is dated by its host, so [a fast clock](bugs/fast-clock-link-restores-replaced-key.md)
+outranked the replacements within its lead. These options were worked through on paper, and the last one was built.
+
+| option | result |
+|---|---|
+| Date copies like stated policies, by the state that they extend | No clock is left in the SDK. But the owner's replacement is then dated at the previous link, perhaps months ago. Any link that a compromised host or 0.5.0 has dated since outranks it at the holders, so one faulty leader restores the leaked key |
+| The link signs its predecessor | Exact for an honest host. An offline machine of 0.5.0 cannot sign it, which the tenant learns during a leak. The API must still take the released form, so a compromised host requests that |
+| Date it by the replicas' clocks | Three replicas backdate the replacement, and then present a link that they have withheld |
+| The API refuses a key that was replaced | The withheld link can name a key that was never enrolled, and a tenant cannot undo a rotation |
+| The offline machine signs no link before its time, and the SDK reads the status again (chosen) | No format changes, and it covers hosts that lie about the time. It rests on one clock, which the runbook has the tenant set |
+
 ## What remains
 
-A link that copies the policy is still dated by its host's clock, so [a fast clock](bugs/fast-clock-link-restores-replaced-key.md)
-outranks the replacements within its lead. The SDK cannot tell a record in the future from [its own slow
-clock](bugs/slow-clock-refuses-replacement-after-last-resort.md), and then uses a time that the API refuses.
+If the clock beside the recovery key is fast, whoever withholds the link can still use its lead.
 
 Two links that both wait are ordered only by the API if a clock dated the second one: under version 6, or by a client of
 0.5.0. A holder sees the same two sequences if that signer did know of the first link, so it cannot refuse. One more

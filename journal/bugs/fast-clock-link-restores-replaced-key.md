@@ -14,12 +14,12 @@ A host whose clock was 60 s fast requested a replacement, and waited for the off
 
 ## Fix
 
-None. There was no time for an attempt. Reading the status again in `activateLink` would cover an honest host, but not one that withholds the link.
+The offline machine signs no link before its time, so every replacement after the signature outranks it, whoever dated it. That also covers a compromised host, and a client of 0.5.0. The SDK reads the status again after an offline signature, and submits nothing if another link has taken effect. That check uses no clock. [The other designs](../link-order.md#clocks) were weaker, or broke offline machines.
 
 ## Test
 
-`TestKnownIssueLinkOfAFastClockRestoresAReplacedKey` in `internal/replica/apiserver` is expected to fail. It also checks the refusal with a correct clock.
+`TestWithheldLinkOfAFastHostRestoresNoReplacedKey` and `TestFastHostSubmitsNoLinkAfterAnotherReplacement` in `internal/replica/apiserver`. The first expected-failure test gave the offline machine the host's lead too, and submitted the link past the SDK. That case remains, as `TestKnownIssueWithheldLinkOfAFastRecoveryMachineRestoresAReplacedKey`.
 
 ## Cost
 
-The replaced key signs until the tenant replaces it again.
+An offline machine waits for the difference of the two clocks, at most five minutes, and says so. An offline replacement takes one more read, which lasts 2 s during an outage of the witnesses.

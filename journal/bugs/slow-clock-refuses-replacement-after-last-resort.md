@@ -10,16 +10,18 @@ With a clock that was 240 s slow, `spending-key enroll` failed with "dated befor
 
 ## Cause
 
-`computeLinkSequence` [ignores](../link-order.md) a `next_policy_epoch` that is over 150 s ahead, and uses the local time, which `checkNewLink` refuses. By reading, the same happens after any other link.
+`computeLinkSequence` [ignored](../link-order.md) a `next_policy_epoch` that was over 150 s ahead, and used the local time, which `checkNewLink` refuses. By reading, the same happens after any other link.
 
 ## Fix
 
-None. There was no time for an attempt.
+Replicas omit a record that a fast leader has dated, by their own clocks. Only the machine with the recovery key limits the reported time, to five minutes after its clock. So with an offline key, the host may be slow by any time.
+
+A limit must stay on that machine. Without one, three replicas could report a time in 2106, and no link could follow the one that it signs. At a lag of five minutes, its authorizations to sign have expired too.
 
 ## Test
 
-`TestKnownIssueSlowClockCannotReplaceAKeyAfterALastResort` in `internal/replica/apiserver` is expected to fail. It also checks a lag of 120 s, and the repetition with a correct clock.
+`TestSlowClockReplacesAKeyAfterALastResort` in `internal/replica/apiserver`, and `TestOnlyTheMachineWithTheRecoveryKeyLimitsTheReportedTime` in `client`.
 
 ## Cost
 
-The tenant must correct the clock, which the error names. By reading, the refusal also ends after the lag minus 150 s.
+Three replicas can date the link of a host that holds the private recovery key 300 s ahead, instead of 150 s.

@@ -15,8 +15,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
-// maxLinkClockLead is how far the record of a link may be ahead of this clock, and still restrict the next link.
-const maxLinkClockLead = time.Minute
+const (
+	// maxLinkClockLead is how far the record of a link may be ahead of this clock, and still restrict the next link.
+	maxLinkClockLead = time.Minute
+	// maxReportedClockLead is the same for next_policy_epoch, which a replica with a slower clock than the leader's may
+	// report. It is below the lead of five minutes at which an offline machine refuses a link.
+	maxReportedClockLead = 290 * time.Second
+)
 
 func (s *server) describeChain(response *keyforgev1.GetSpendingKeyResponse, enrollment *state.Enrollment) error {
 	view := s.Backend.GetView()
@@ -34,7 +39,8 @@ func (s *server) describeChain(response *keyforgev1.GetSpendingKeyResponse, enro
 		return nil
 	}
 	history, err := s.recentLinks.readHistory(view, enrollment.ID.Tenant)
-	minTime := max(history.linkTime, history.barrierTime).ToTime().Add(time.Second)
+	minTime := max(discardFutureTime(history.linkTime, maxReportedClockLead),
+		discardFutureTime(history.barrierTime, maxReportedClockLead)).ToTime().Add(time.Second)
 	current := protocol.ChainLink{Sequence: response.GetLinkSequence()}
 	next := protocol.ChainLink{Sequence: current.ComputeNextEpochSequence(minTime)}
 	response.NextPolicyEpoch = uint32(next.GetPolicyEpoch())
@@ -50,10 +56,17 @@ func parseOptionalSignature(source *keyforgev1.SpendingSignature, name string) (
 	return parsed, copySpendingSignature(parsed, source, name)
 }
 
-// isDatedBefore is false for a link without a time, and for a recordTime that is maxLinkClockLead or more ahead.
+// discardFutureTime returns 0 for a recordTime that is maxLead or more ahead of this clock.
+func discardFutureTime(recordTime record.Timestamp, maxLead time.Duration) record.Timestamp {
+	if time.Until(recordTime.ToTime()) >= maxLead {
+		return 0
+	}
+	return recordTime
+}
+
+// isDatedBefore is false for a link without a time.
 func isDatedBefore(link *protocol.ChainLink, recordTime record.Timestamp) bool {
-	return link.GetTime() > 0 && link.GetTime() < uint64(recordTime.ToTime().Unix()) &&
-		time.Until(recordTime.ToTime()) < maxLinkClockLead
+	return link.GetTime() > 0 && link.GetTime() < uint64(discardFutureTime(recordTime, maxLinkClockLead).ToTime().Unix())
 }
 
 // checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.

@@ -5,16 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// acceptsOutdatedReplacement reports whether the API records a replacement from a host whose clock is clockLead fast,
-// after another host has enrolled and replaced the same key.
-func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration) (isAccepted bool) {
+// acceptsOutdatedReplacement reports whether the API records a withheld replacement from a host whose clock is
+// clockLead fast, after another host has enrolled and replaced the same key. With isSignerFast, the offline machine has
+// the same lead.
+func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration, isSignerFast bool) (isAccepted bool) {
 	runAfterEnrollment := func(delay time.Duration, run func(t *testing.T, s *virtualService)) {
 		runVirtualService(t, func(t *testing.T, s *virtualService) {
 			s.selectVersionNow(protocol.Version7)
@@ -25,10 +28,18 @@ func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration) (isAccept
 	}
 	// Virtual time is monotonic, so the fast host creates its link in a separate run with the same ledger.
 	var outdated *protocol.ChainLink
+	var requestText string
 	runAfterEnrollment(time.Hour+clockLead, func(t *testing.T, s *virtualService) {
-		outdated = s.prepareLink(t, "second", nil)
+		outdated, requestText = s.prepareLinkRequest(t, "second", nil)
 	})
 	runAfterEnrollment(time.Hour, func(t *testing.T, s *virtualService) {
+		if !isSignerFast {
+			start := time.Now()
+			protocoltest.Require(signOffline(requestText))
+			if delay := time.Since(start); delay > clockLead {
+				t.Errorf("the offline machine has waited %v, expected at most %v", delay, clockLead)
+			}
+		}
 		for _, keyName := range []string{"second", "third"} {
 			time.Sleep(5 * time.Second)
 			if !s.submitLink(s.prepareLink(t, keyName, nil)) {
@@ -37,20 +48,54 @@ func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration) (isAccept
 		}
 		if isAccepted = s.submitLink(s.signLink(*outdated)); isAccepted {
 			s.requireActiveKey(t, "second")
+		} else if s.isAcceptedByHolder(s.signLink(*outdated)) {
+			t.Error("a holder accepts the link that the API refuses")
 		}
 	})
 	return isAccepted
 }
 
-func TestKnownIssueLinkOfAFastClockRestoresAReplacedKey(t *testing.T) {
-	if acceptsOutdatedReplacement(t, 0) {
-		t.Fatal("the API accepts the outdated replacement from a correct clock")
+func TestWithheldLinkOfAFastHostRestoresNoReplacedKey(t *testing.T) {
+	for _, clockLead := range []time.Duration{0, time.Minute, 5 * time.Minute} {
+		if acceptsOutdatedReplacement(t, clockLead, false) {
+			t.Errorf("the API accepts the outdated replacement from a clock that is %v fast", clockLead)
+		}
 	}
+}
+
+func TestKnownIssueWithheldLinkOfAFastRecoveryMachineRestoresAReplacedKey(t *testing.T) {
 	knownissue.Bug{Name: "fast-clock-link-restores-replaced-key"}.ExpectFailure(t, func() error {
-		if acceptsOutdatedReplacement(t, time.Minute) {
-			return errors.New("a link from a clock that is 60 s fast restores the replaced spending key")
+		if acceptsOutdatedReplacement(t, time.Minute, true) {
+			return errors.New("a link from two clocks that are 60 s fast restores the replaced spending key")
 		}
 		return nil
+	})
+}
+
+// The virtual time is that of the waiting host and the offline machine. The other links are dated an hour earlier.
+func TestFastHostSubmitsNoLinkAfterAnotherReplacement(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		refereeTime := time.Now().Add(time.Minute)
+		time.Sleep(time.Hour)
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), &client.OfflineSigner{
+			PublicKey: recoveryKey.Public(), RequestSignature: func(text string) (client.Hex, error) {
+				for _, keyName := range []string{"second", "third"} {
+					link := *s.getChain().Latest
+					link.Sequence = link.ComputeNextSequence(refereeTime)
+					link.SpendingKey = ledgertest.EncodeKey(deriveSigner(keyName))
+					command := s.newLinkCommand(s.signLink(link))
+					command.Time = record.NewTimestamp(refereeTime)
+					s.fixture.CommitCommand(command)
+				}
+				return signOffline(text)
+			}})
+		requireError(t, err, client.ErrConflict, "a later link has made")
+		s.requireActiveKey(t, "third")
+		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("fourth"), recoveryKey))
+		s.requireActiveKey(t, "fourth")
 	})
 }
 
@@ -77,14 +122,10 @@ func acceptsReplacementAfterLastResort(t *testing.T, clockLag time.Duration) (is
 	return isAccepted
 }
 
-func TestKnownIssueSlowClockCannotReplaceAKeyAfterALastResort(t *testing.T) {
-	if !acceptsReplacementAfterLastResort(t, 2*time.Minute) {
-		t.Fatal("the API refuses the replacement from a clock that is 120 s slow")
-	}
-	knownissue.Bug{Name: "slow-clock-refuses-replacement-after-last-resort"}.ExpectFailure(t, func() error {
-		if !acceptsReplacementAfterLastResort(t, 4*time.Minute) {
-			return errors.New("the API refuses the replacement from a clock that is 240 s slow")
+func TestSlowClockReplacesAKeyAfterALastResort(t *testing.T) {
+	for _, clockLag := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
+		if !acceptsReplacementAfterLastResort(t, clockLag) {
+			t.Errorf("the API refuses the replacement from a clock that is %v slow", clockLag)
 		}
-		return nil
-	})
+	}
 }

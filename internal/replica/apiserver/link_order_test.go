@@ -59,6 +59,19 @@ func (s *virtualService) signLink(link protocol.ChainLink) *protocol.ChainLink {
 // the approvers.
 func (s *virtualService) prepareLink(t *testing.T, keyName string, policy *client.ApprovalPolicy) *protocol.ChainLink {
 	t.Helper()
+	link, _ := s.prepareLinkRequest(t, keyName, policy)
+	return link
+}
+
+func signOffline(requestText string) (client.Hex, error) {
+	return protocoltest.Require(client.ParseRecoveryRequest(requestText)).SignRequest(ledgertest.GetRecoveryKey("alice"))
+}
+
+// prepareLinkRequest is prepareLink that also returns the request for the offline machine.
+func (s *virtualService) prepareLinkRequest(
+	t *testing.T, keyName string, policy *client.ApprovalPolicy,
+) (_ *protocol.ChainLink, requestText string) {
+	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
@@ -66,7 +79,8 @@ func (s *virtualService) prepareLink(t *testing.T, keyName string, policy *clien
 	offline := &client.OfflineSigner{PublicKey: recoveryKey.Public(),
 		RequestSignature: func(text string) (client.Hex, error) {
 			cancel()
-			return protocoltest.Require(client.ParseRecoveryRequest(text)).SignRequest(recoveryKey)
+			requestText = text
+			return signOffline(text)
 		}}
 	var err error
 	if policy == nil {
@@ -79,7 +93,7 @@ func (s *virtualService) prepareLink(t *testing.T, keyName string, policy *clien
 	}
 	var link protocol.ChainLink
 	requireSuccess(t, wire.Decode(host.GetTrustedChain().SignedLinks[0], &link))
-	return s.signLink(link)
+	return s.signLink(link), requestText
 }
 
 // prepareLinkOfRelease050 states a policy as release 0.5.0 does, whose epoch is the current time.

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fuller-keyforge/keyforge/client"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/command"
 )
@@ -133,6 +134,9 @@ the signature allows, and asks before it signs. Compare the keys that it names w
 			if err != nil {
 				return err
 			}
+			if err := waitForSigningDelay(cmd, request); err != nil {
+				return err
+			}
 			cmd.PrintErrf("The signature will, %s.\n", request)
 			if !isConfirmed {
 				cmd.PrintErrln("Enter yes to sign:")
@@ -151,6 +155,19 @@ the signature allows, and asks before it signs. Compare the keys that it names w
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "sign without asking")
 	cobra.CheckErr(cmd.MarkFlagRequired("recovery-key"))
 	return cmd
+}
+
+// waitForSigningDelay precedes the confirmation, so that the user can still decline after a later replacement.
+func waitForSigningDelay(cmd *cobra.Command, request *client.RecoveryRequest) error {
+	delay := request.GetSigningDelay()
+	if delay >= time.Second {
+		cmd.PrintErrf("Waiting %v, because the request is dated after this machine's time, %s. If that time is wrong, "+
+			"set the clock and repeat this command.\n", delay.Round(time.Second), time.Now().UTC().Format(time.RFC3339))
+	}
+	if !eventloop.SleepUnlessDone(cmd.Context(), delay) {
+		return fmt.Errorf("nothing was signed: %w", cmd.Context().Err())
+	}
+	return nil
 }
 
 // findDefaultRecoveryKey returns the public key that an earlier enrollment wrote beside spendingKeyPath, or nil.
