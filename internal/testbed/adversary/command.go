@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -104,20 +103,19 @@ type process struct {
 	Interceptor
 	newInterceptor func(Options) Interceptor
 	node           *config.Node
-	directory      string
 	logger         *slog.Logger
 	events         *cheat.Log
+	plans          *cheat.PlanReader
 	plan           *cheat.Plan
-	// planFile describes the file that plan was read from.
-	planFile os.FileInfo
 }
 
 func runProcess(
 	directory string, node *config.Node, newInterceptor func(Options) Interceptor, run func(daemon.Middleware) error,
 ) (err error) {
-	p := &process{newInterceptor: newInterceptor, node: node, directory: directory}
-	if err := p.refreshPlan(); err != nil {
-		return err
+	p := &process{newInterceptor: newInterceptor, node: node, plans: cheat.NewPlanReader(directory)}
+	defer p.plans.Close()
+	if p.plan, err = p.plans.ReadPlan(); err != nil {
+		return fmt.Errorf("--plan %q: %w", directory, err)
 	}
 	if p.events, err = cheat.OpenLog(directory); err != nil {
 		return err
@@ -135,25 +133,12 @@ func (p *process) WrapSender(environment *daemon.Environment, network message.Se
 	return p.Interceptor
 }
 
-func (p *process) refreshPlan() error {
-	file, err := os.Stat(cheat.GetPlanPath(p.directory))
-	if err != nil {
-		return fmt.Errorf("find the cheat plan in --plan %q: %w", p.directory, err)
-	}
-	if p.plan != nil && os.SameFile(file, p.planFile) && file.ModTime().Equal(p.planFile.ModTime()) {
-		return nil
-	}
-	plan, err := cheat.ReadPlan(p.directory)
-	if err == nil {
-		p.plan, p.planFile = plan, file
-	}
-	return err
-}
-
 // GetPlan implements Coalition.
 func (p *process) GetPlan() *cheat.Plan {
-	if err := p.refreshPlan(); err != nil {
+	if plan, err := p.plans.ReadPlan(); err != nil {
 		p.logger.Error("using the previous cheat plan", "error", err)
+	} else {
+		p.plan = plan
 	}
 	return p.plan
 }

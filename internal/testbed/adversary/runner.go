@@ -114,7 +114,8 @@ func (r *runner) openSession(signed *protocol.SignedDescriptor) *runnerSession {
 		return s
 	}
 	s = nil
-	if plan := r.planSession(signed); plan != nil && len(plan.groups) > 0 {
+	hasCheater := func(groups map[signature.PublicKey]*cheat.Group) bool { return len(groups) > 0 }
+	if plan := r.planSession(signed, hasCheater); plan != nil {
 		s = &runnerSession{sessionPlan: plan, signed: signed, dealings: make([]*protocol.Dealing, len(plan.Members)),
 			acknowledgements: make([]protocol.Acknowledgement, len(plan.Members))}
 		if group := plan.groups[r.key]; group != nil {

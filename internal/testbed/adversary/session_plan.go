@@ -27,18 +27,36 @@ type reportKey struct {
 	stage cheat.Stage
 }
 
-// planSession returns nil if the descriptor is invalid.
-func (c *cheater) planSession(signed *protocol.SignedDescriptor) *sessionPlan {
+// planSession returns nil if the descriptor is invalid, or unless isRelevant accepts sessionPlan.groups.
+func (c *cheater) planSession(
+	signed *protocol.SignedDescriptor, isRelevant func(map[signature.PublicKey]*cheat.Group) bool,
+) *sessionPlan {
+	s := &sessionPlan{Session: &protocol.Session{Descriptor: &signed.Descriptor}, plan: c.Coalition.GetPlan()}
+	if len(s.GetDealers()) != len(s.Members) {
+		return nil
+	}
+	if c.drawCheaters(s); !isRelevant(s.groups) {
+		return nil
+	}
 	session, err := protocol.NewHintedSession(&signed.Descriptor, signed.PreviousHints)
 	if err != nil {
 		return nil
 	}
-	s := &sessionPlan{Session: session, plan: c.Coalition.GetPlan(),
-		groups: make(map[signature.PublicKey]*cheat.Group), reported: make(map[reportKey]bool)}
-	operators := s.listOperators()
-	s.newRandom("cheaters").Shuffle(len(operators), func(i, j int) {
-		operators[i], operators[j] = operators[j], operators[i]
-	})
+	s.Session, s.reported = session, make(map[reportKey]bool)
+	return s
+}
+
+// participant is a node with its indices in a session. Each set has at most one.
+type participant struct {
+	key            *signature.PublicKey
+	dealer, member protocol.IndexSet
+}
+
+// drawCheaters sets the groups and the honest indices of s, whose descriptor has not been validated.
+func (c *cheater) drawCheaters(s *sessionPlan) {
+	nodes := s.appendOperators(make([]participant, 0, 2*protocol.MaxCommitteeSize+1))
+	s.newRandom("cheaters").Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes = append(nodes, participant{&c.key, selectKey(s.GetDealers(), c.key), selectKey(s.Members, c.key)})
 	s.honestDealers, s.honestMembers = s.GetAllIndices(), s.GetAllIndices()
 	for index := range s.plan.Groups {
 		group := &s.plan.Groups[index]
@@ -46,35 +64,52 @@ func (c *cheater) planSession(signed *protocol.SignedDescriptor) *sessionPlan {
 		if !isCurrent && group.PerCommittee > 0 {
 			continue // Its members are available to the groups of other periods.
 		}
-		isActive := isCurrent && s.newRandom("probability "+strconv.Itoa(index)).Float64() < group.Probability
+		isActive := isCurrent &&
+			(group.Probability >= 1 || s.newRandom("probability "+strconv.Itoa(index)).Float64() < group.Probability)
 		var dealers, members protocol.IndexSet
-		for _, key := range append(operators, c.key) {
-			dealer, member := selectKey(s.GetDealers(), key), selectKey(s.Members, key)
+		for _, node := range nodes {
 			// In a reshare, PerCommittee limits the old and the new committee separately.
-			isDrawn := (dealer&s.honestDealers != 0 || member&s.honestMembers != 0) &&
-				(dealers|dealer).Count() <= group.PerCommittee && (members|member).Count() <= group.PerCommittee
-			if !isDrawn && !slices.Contains(group.Nodes, c.names[key]) && !slices.Contains(group.Runners, c.names[key]) {
+			isDrawn := (node.dealer&s.honestDealers != 0 || node.member&s.honestMembers != 0) &&
+				(dealers|node.dealer).Count() <= group.PerCommittee && (members|node.member).Count() <= group.PerCommittee
+			if !isDrawn && !c.isNamed(group.Nodes, node.key) && !c.isNamed(group.Runners, node.key) {
 				continue
 			}
-			dealers, members = dealers|dealer, members|member
-			s.honestDealers, s.honestMembers = s.honestDealers&^dealer, s.honestMembers&^member
+			dealers, members = dealers|node.dealer, members|node.member
+			s.honestDealers, s.honestMembers = s.honestDealers&^node.dealer, s.honestMembers&^node.member
 			if isActive && group.Behavior != cheat.LyingReplica && group.Behavior != cheat.CorruptRelay {
-				s.groups[key] = group
+				if s.groups == nil {
+					s.groups = make(map[signature.PublicKey]*cheat.Group, group.PerCommittee)
+				}
+				s.groups[*node.key] = group
 			}
 		}
 	}
-	return s
 }
 
-// listOperators returns each dealer and member once.
-func (s *sessionPlan) listOperators() []signature.PublicKey {
-	operators := make([]signature.PublicKey, 0, len(s.Members)+1)
-	for _, member := range slices.Concat(s.Members, s.GetDealers()) {
-		if !slices.Contains(operators, member.SigningKey) {
-			operators = append(operators, member.SigningKey)
+func (c *cheater) isNamed(names []string, key *signature.PublicKey) bool {
+	return len(names) > 0 && slices.Contains(names, c.names[*key])
+}
+
+// appendOperators appends the members, and then the dealers that are no members.
+func (s *sessionPlan) appendOperators(nodes []participant) []participant {
+	for index := range s.Members {
+		node := participant{key: &s.Members[index].SigningKey}
+		node.member.Add(protocol.Index(index + 1))
+		if node.dealer = node.member; s.IsReshare() {
+			node.dealer = selectKey(s.GetDealers(), *node.key)
+		}
+		nodes = append(nodes, node)
+	}
+	if !s.IsReshare() {
+		return nodes
+	}
+	for index := range s.GetDealers() {
+		if node := (participant{key: &s.GetDealers()[index].SigningKey}); selectKey(s.Members, *node.key) == 0 {
+			node.dealer.Add(protocol.Index(index + 1))
+			nodes = append(nodes, node)
 		}
 	}
-	return operators
+	return nodes
 }
 
 // selectKey returns the set of key's index in committee, which is empty if it has none.

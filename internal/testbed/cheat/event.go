@@ -81,7 +81,7 @@ func OpenLog(directory string) (*Log, error) {
 }
 
 // Append writes event with one system call, so that it survives SIGKILL and lines do not interleave.
-func (l *Log) Append(event Event) error { return json.NewEncoder(l.file).Encode(event) }
+func (l *Log) Append(event Event) error { return json.NewEncoder(rawWriter{l.file}).Encode(event) }
 
 // Close closes the file.
 func (l *Log) Close() error { return l.file.Close() }

@@ -47,8 +47,8 @@ type Plan struct {
 	OfflineOperators []string `json:"offline_operators,omitempty"`
 }
 
-// GetPlanPath returns the path of the plan file in directory.
-func GetPlanPath(directory string) string { return filepath.Join(directory, planFileName) }
+// getPlanPath returns the path of the plan file in directory.
+func getPlanPath(directory string) string { return filepath.Join(directory, planFileName) }
 
 // WritePlan atomically replaces the plan file in directory.
 func WritePlan(directory string, plan *Plan) error {
@@ -56,7 +56,7 @@ func WritePlan(directory string, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("encode the cheat plan: %w", err)
 	}
-	path := GetPlanPath(directory)
+	path := getPlanPath(directory)
 	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
 		return fmt.Errorf("write the cheat plan: %w", err)
 	}
@@ -65,13 +65,49 @@ func WritePlan(directory string, plan *Plan) error {
 
 // ReadPlan reads the plan file in directory.
 func ReadPlan(directory string) (*Plan, error) {
-	encoded, err := os.ReadFile(GetPlanPath(directory))
+	encoded, err := os.ReadFile(getPlanPath(directory))
 	if err != nil {
 		return nil, fmt.Errorf("read the cheat plan: %w", err)
 	}
 	plan := new(Plan)
 	if err := json.Unmarshal(encoded, plan); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", GetPlanPath(directory), err)
+		return nil, fmt.Errorf("decode %s: %w", getPlanPath(directory), err)
 	}
 	return plan, nil
+}
+
+// PlanReader follows the plans that WritePlan writes to one directory.
+type PlanReader struct {
+	directory string
+	plan      *Plan
+	// file was opened before plan was read, so it has been unlinked if a later plan exists.
+	file *os.File
+}
+
+// NewPlanReader returns a reader of the plan file in directory, without accessing it.
+func NewPlanReader(directory string) *PlanReader { return &PlanReader{directory: directory} }
+
+// ReadPlan returns the current plan, which the caller must not modify.
+func (r *PlanReader) ReadPlan() (*Plan, error) {
+	if r.file != nil && isLinked(r.file) {
+		return r.plan, nil
+	}
+	r.Close()
+	file, err := os.Open(getPlanPath(r.directory))
+	if err != nil {
+		return nil, fmt.Errorf("open the cheat plan: %w", err)
+	}
+	r.file = file
+	if r.plan, err = ReadPlan(r.directory); err != nil {
+		r.Close()
+	}
+	return r.plan, err
+}
+
+// Close releases the file descriptor.
+func (r *PlanReader) Close() {
+	if r.file != nil {
+		_ = r.file.Close() // The file was only read.
+	}
+	r.file = nil
 }
