@@ -12,15 +12,26 @@ import (
 // Real is a Loop on the system's monotonic clock. It is a mutex rather than a goroutine, so a
 // message is handled by the goroutine that read it, and a busy loop applies backpressure to each link.
 type Real struct {
-	mutex     sync.Mutex
-	origin    time.Time
-	closed    bool
-	offloaded sync.WaitGroup
-	busyTime  time.Duration
+	mutex    sync.Mutex
+	origin   time.Time
+	closed   bool
+	workers  sync.WaitGroup
+	busyTime time.Duration
 	// spanCount is the ID of the current or latest callback. hasSpanHandler mirrors handleSpan for use outside the loop.
 	spanCount      uint64
 	handleSpan     func(Span)
 	hasSpanHandler atomic.Bool
+	// idleWorkers holds the queues of the goroutines that wait for offloaded work, the most recently used one last.
+	idleWorkers []chan job
+}
+
+// maxIdleWorkerCount bounds the stacks that remain after a burst of offloaded work.
+const maxIdleWorkerCount = 32
+
+// job holds the arguments of Offload.
+type job struct {
+	span       Span
+	work, done func()
 }
 
 // NewReal returns a running loop.
@@ -64,8 +75,13 @@ func (r *Real) GetBusyTime() time.Duration { return r.busyTime }
 
 // Close discards all later callbacks and waits for offloaded work. It must be called from outside the loop.
 func (r *Real) Close() {
-	r.Do(func() { r.closed = true })
-	r.offloaded.Wait()
+	r.Do(func() {
+		for _, jobs := range r.idleWorkers {
+			close(jobs)
+		}
+		r.closed, r.idleWorkers = true, nil
+	})
+	r.workers.Wait()
 }
 
 // Now implements Loop. It is also safe outside the loop.
@@ -73,14 +89,42 @@ func (r *Real) Now() time.Duration { return time.Since(r.origin) }
 
 // Offload implements Loop. Callers bound the amount of outstanding work.
 func (r *Real) Offload(work, done func()) {
-	span := r.newChildSpan(CauseWork, work)
-	r.offloaded.Go(func() {
+	var jobs chan job
+	if last := len(r.idleWorkers) - 1; last >= 0 {
+		jobs, r.idleWorkers = r.idleWorkers[last], r.idleWorkers[:last]
+	} else {
+		jobs = r.startWorker()
+	}
+	jobs <- job{r.newChildSpan(CauseWork, work), work, done}
+}
+
+// startWorker starts a goroutine that is reused, because allocating and enlarging a stack costs as much as short work.
+func (r *Real) startWorker() chan job {
+	jobs := make(chan job, 1)
+	r.workers.Go(func() {
 		growStack()
-		startedSpan := span
-		startedSpan.TriggerTime = r.readSpanTime()
-		work()
-		r.runCallback(startedSpan, done)
+		for r.runJob(jobs) {
+		}
 	})
+	return jobs
+}
+
+// runJob runs the next job, and reports whether the worker has returned to idleWorkers. It does so after the job's
+// callback, so that work which that offloads starts at once.
+func (r *Real) runJob(jobs chan job) (isReused bool) {
+	next, isOpen := <-jobs
+	if !isOpen {
+		return false
+	}
+	next.span.TriggerTime = r.readSpanTime()
+	next.work()
+	r.runCallback(next.span, func() {
+		next.done()
+		if isReused = len(r.idleWorkers) < maxIdleWorkerCount; isReused {
+			r.idleWorkers = append(r.idleWorkers, jobs)
+		}
+	})
+	return isReused
 }
 
 // growStack enlarges a new goroutine's stack while it is empty. Otherwise the runtime copies it at each doubling, which
