@@ -106,39 +106,55 @@ var affineBatchPool = sync.Pool{New: func() any { return new(affineBatch) }}
 func getAffineBatch() *affineBatch { return affineBatchPool.Get().(*affineBatch) }
 
 type affineAddition struct {
-	sum     *affinePoint
-	addendX fieldElement
+	sum *affinePoint
+	// xSum is that of both points.
+	xSum fieldElement
 	// The slope is numerator / (denominator * the denominators of all earlier additions).
 	numerator, denominator fieldElement
 }
 
 // addPoint adds addend to sum, at the latest in the next call of flushAdditions. Nothing else may use sum until then.
 // The two may be the same.
-func (b *affineBatch) addPoint(sum, addend *affinePoint) {
-	switch {
-	case addend.isIdentity():
-		return
-	case sum.isIdentity():
-		*sum = *addend
-		return
-	case sum.x.isEqual(&addend.x) && sum.y != addend.y:
-		*sum = affinePoint{}
-		return
+func (b *affineBatch) addPoint(sum, addend *affinePoint) { b.addSignedPoint(sum, addend, false) }
+
+// addSignedPoint is addPoint of addend or its negation.
+func (b *affineBatch) addSignedPoint(sum, addend *affinePoint, isNegative bool) {
+	isTangent := false
+	if sum.x[0] == addend.x[0] || sum.y[0] == 0 || addend.y[0] == 0 { // The lowest limbs exclude all exceptional cases.
+		signed := *addend
+		if isNegative {
+			signed.y.negateElement(&addend.y)
+		}
+		switch isTangent = *sum == signed; {
+		case signed.isIdentity():
+			return
+		case sum.isIdentity():
+			*sum = signed
+			return
+		case sum.x == signed.x && !isTangent:
+			*sum = affinePoint{}
+			return
+		}
 	}
 	if len(b.additions) == 0 {
 		b.additions, b.product = slices.Grow(b.additions, affineBatchSize), fieldElement{1}
 	}
 	b.additions = b.additions[:len(b.additions)+1]
 	addition := &b.additions[len(b.additions)-1]
-	addition.sum, addition.addendX = sum, addend.x
+	addition.sum = sum
+	addition.xSum.addElements(&sum.x, &addend.x)
 	numerator, denominator := &addition.numerator, &addition.denominator
-	if !sum.x.isEqual(&addend.x) {
-		denominator.subtractElements(&addend.x, &sum.x)
-		numerator.subtractElements(&addend.y, &sum.y)
-	} else { // The tangent has the slope 3x^2 / 2y.
+	switch {
+	case isTangent: // The slope is 3x^2 / 2y.
 		denominator.squareElement(&sum.x)
 		numerator.addElements(denominator, denominator).addElements(numerator, denominator)
 		denominator.addElements(&sum.y, &sum.y)
+	case isNegative:
+		denominator.subtractElements(&sum.x, &addend.x)
+		numerator.addElements(&sum.y, &addend.y)
+	default:
+		denominator.subtractElements(&addend.x, &sum.x)
+		numerator.subtractElements(&addend.y, &sum.y)
 	}
 	numerator.multiplyElements(numerator, &b.product)
 	b.product.multiplyElements(&b.product, denominator)
@@ -147,32 +163,22 @@ func (b *affineBatch) addPoint(sum, addend *affinePoint) {
 	}
 }
 
-// addSignedPoint is addPoint of addend or its negation.
-func (b *affineBatch) addSignedPoint(sum, addend *affinePoint, isNegative bool) {
-	if isNegative {
-		negated := affinePoint{x: addend.x}
-		negated.y.negateElement(&addend.y)
-		addend = &negated
-	}
-	b.addPoint(sum, addend)
-}
-
 // flushAdditions completes the pending additions.
 func (b *affineBatch) flushAdditions() {
 	if len(b.additions) == 0 {
 		return
 	}
-	var inverse, slope, x, rise fieldElement
+	var inverse, slope, square, rise fieldElement
 	inverse.invertPublicElement(&b.product)
 	for i := len(b.additions) - 1; i >= 0; i-- {
 		addition := &b.additions[i]
 		sum := addition.sum
 		slope.multiplyElements(&addition.numerator, &inverse)
 		inverse.multiplyElements(&inverse, &addition.denominator)
-		x.squareElement(&slope).subtractElements(&x, &sum.x).subtractElements(&x, &addition.addendX)
-		rise.subtractElements(&sum.x, &x).multiplyElements(&rise, &slope)
+		rise = sum.x
+		sum.x.subtractElements(square.squareElement(&slope), &addition.xSum)
+		rise.subtractElements(&rise, &sum.x).multiplyElements(&rise, &slope)
 		sum.y.subtractElements(&rise, &sum.y)
-		sum.x = x
 	}
 	b.additions = b.additions[:0]
 }

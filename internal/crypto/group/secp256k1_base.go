@@ -151,7 +151,7 @@ func (b *baseBatch) addAdjacentTerms(scalarCount, termCount int) {
 			low, high := &terms[2*pair], &terms[2*pair+1]
 			slope.multiplyElements(&numerators[pair], inverse)
 			inverse.multiplyElements(inverse, &high.y)
-			x.multiplyElements(&slope, &slope)
+			x.squareElement(&slope)
 			x.subtractElements(&x, &low.x)
 			x.subtractElements(&x, &high.x)
 			difference.subtractElements(&low.x, &x)
