@@ -22,7 +22,7 @@ func CombineRows(g Group, weights []uint64, rows [][]Point) []Point {
 	return combineRows(g, integers, rows)
 }
 
-// maxEdwardsChainBits is the size of weights up to which a chain is faster than the library's vectorized sums.
+// maxEdwardsChainBits is the size of weights up to which a chain is faster than MultiplyMany.
 const maxEdwardsChainBits = 80
 
 // CombineRowsByScalars is CombineRows for weights of any size. It is faster if they or their negations are short.
@@ -58,6 +58,9 @@ func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
 	if g.GetID() == Secp256k1 {
 		return combineAffineRows(integers, loadAffineRows(rows))
 	}
+	if !slices.ContainsFunc(integers, func(integer uint256) bool { return integer != uint256{1} }) { // A plain sum.
+		return combineSparseRows(integers, rows)
+	}
 	registers := newPoints(g, len(rows)+1)
 	var chain []additionStep
 	for round := range generateAdditionChain(integers, 1) {
@@ -76,14 +79,21 @@ func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
 	return sums
 }
 
+func convertScalar(s Scalar) (integer uint256) {
+	if secp, isSecp := s.(*secpScalar); isSecp {
+		return loadLimbs((*[ScalarSize]byte)(secp.value.Bytes()))
+	}
+	encoded := getEdwardsScalar(s).Bytes()
+	for limb := range integer {
+		integer[limb] = binary.LittleEndian.Uint64(encoded[8*limb:])
+	}
+	return integer
+}
+
 func convertScalars(scalars []Scalar) []uint256 {
 	integers := make([]uint256, len(scalars))
-	var encoded []byte
 	for i, scalar := range scalars {
-		encoded = scalar.AppendLittleEndian(encoded[:0])
-		for limb := range integers[i] {
-			integers[i][limb] = binary.LittleEndian.Uint64(encoded[8*limb:])
-		}
+		integers[i] = convertScalar(scalar)
 	}
 	return integers
 }
@@ -152,6 +162,8 @@ func (a *uint256) subtractValue(b *uint256) {
 		a[limb], borrow = bits.Sub64(a[limb], b[limb], borrow)
 	}
 }
+
+func (a *uint256) setBit(position int) { a[position/64] |= 1 << (position % 64) }
 
 func (a *uint256) shiftRight(count uint) uint256 {
 	return uint256{a[0]>>count | a[1]<<(64-count), a[1]>>count | a[2]<<(64-count), a[2]>>count | a[3]<<(64-count),

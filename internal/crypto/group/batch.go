@@ -87,7 +87,6 @@ func hasEdwardsPoints(points []Point) (isEdwards bool) {
 // AppendPublicPoints appends the RFC 9591 encoding of each point.
 func AppendPublicPoints(dst []byte, points []Point) []byte {
 	if hasEdwardsPoints(points) {
-		const cofactorBits = 3
 		points = slices.Clone(points)
 		for i, point := range points {
 			points[i] = new(edwardsPoint).MultiplyByPowerOfTwo(cofactorBits, point)

@@ -60,6 +60,7 @@ func BenchmarkOperations(b *testing.B) {
 			{"CombineRowsByScalars31x21", func() { CombineRowsByScalars(g, shortScalars, rows) }},
 			{"CombineRowsAtRandom21x31", func() { CombineRowsAtRandom(g, slices.Collect(slices.Chunk(decoded, 31))) }},
 			{"CombineRows21x31", func() { CombineRows(g, weights[:21], slices.Collect(slices.Chunk(decoded, 31))) }},
+			{"CombineRows31x21Ones", func() { CombineRows(g, slices.Repeat([]uint64{1}, 31), rows) }},
 			{"TabulateScalars21x31", func() { TabulateScalars(g, scalars[:21], 31) }},
 			{"SumPowers20", func() { SumPowers(g, decoded[:20], 22) }},
 			{"TabulatePoints21x31", func() { TabulatePoints(g, points[:21], 31) }},

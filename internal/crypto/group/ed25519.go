@@ -1,8 +1,6 @@
 package group
 
 import (
-	"slices"
-
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voiscalar "github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -20,9 +18,8 @@ type edwardsScalar struct {
 	value edwards25519.Scalar
 }
 
-type edwardsPoint struct{ value curve.EdwardsPoint }
-
-var edwardsIdentity = edwardsPoint{*curve.NewEdwardsPoint()}
+// cofactorBits is the logarithm of the cofactor.
+const cofactorBits = 3
 
 var inverseCofactor = func() *edwardsScalar {
 	inverse := new(edwardsScalar)
@@ -38,8 +35,18 @@ var smallOrderEncodings = func() (encodings []curve.CompressedEdwardsY) {
 	return encodings
 }()
 
+// isSmallOrderEncoding takes as many bytes as a point has.
+func isSmallOrderEncoding(encoded []byte) bool {
+	for index := range smallOrderEncodings {
+		if small := &smallOrderEncodings[index]; small[0] == encoded[0] && *small == curve.CompressedEdwardsY(encoded) {
+			return true
+		}
+	}
+	return false
+}
+
 func (edwardsGroup) GetID() ID         { return Ed25519 }
-func (edwardsGroup) GetPointSize() int { return curve.CompressedPointSize }
+func (edwardsGroup) GetPointSize() int { return edwardsPointSize }
 func (edwardsGroup) NewScalar() Scalar { return new(edwardsScalar) }
 func (edwardsGroup) NewPoint() Point   { return new(edwardsIdentity) }
 
@@ -48,18 +55,14 @@ func (edwardsGroup) DecodeScalar(encoded []byte) (Scalar, error) {
 }
 
 func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
-	if err := checkLength(ErrInvalidPoint, encoded, curve.CompressedPointSize); err != nil {
+	if err := checkLength(ErrInvalidPoint, encoded, edwardsPointSize); err != nil {
 		return nil, err
 	}
-	compressed := (*curve.CompressedEdwardsY)(encoded)
-	if !compressed.IsCanonicalVartime() {
-		return nil, errPointEncoding
-	}
 	point := new(edwardsPoint)
-	if _, err := point.value.SetCompressedY(compressed); err != nil {
+	if !point.decodeCompressed(encoded) {
 		return nil, errPointEncoding
 	}
-	if slices.Contains(smallOrderEncodings, *compressed) {
+	if isSmallOrderEncoding(encoded) {
 		return nil, ErrIdentity
 	}
 	return point, nil
@@ -72,8 +75,7 @@ func (g edwardsGroup) DecodePublicPoint(encoded []byte) (Point, error) {
 	}
 	// 8 * (P/8) lies in the subgroup, so it equals P only if P does.
 	point := g.MultiplyMany([]Scalar{inverseCofactor}, []Point{public})
-	var cleared curve.EdwardsPoint
-	if cleared.MulByCofactor(getEdwardsPoint(point)).Equal(getEdwardsPoint(public)) != 1 {
+	if string(point.AppendPublic(nil)) != string(encoded) {
 		return nil, errPointSubgroup
 	}
 	return point, nil
@@ -81,50 +83,52 @@ func (g edwardsGroup) DecodePublicPoint(encoded []byte) (Point, error) {
 
 func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar { return SetReduced(new(edwardsScalar), wide) }
 
+// minBucketPointCount is the size from which the library's method of Pippenger is faster than that of Straus.
+const minBucketPointCount = 400
+
 func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	converted := make([]voiscalar.Scalar, len(scalars))
-	scalarPointers := make([]*voiscalar.Scalar, len(scalars))
-	for i, s := range scalars {
-		scalarPointers[i] = convertEdwardsScalar(&converted[i], getEdwardsScalar(s))
+	if len(points) < minBucketPointCount {
+		return SumPreparedProducts(scalars, points, nil, nil)
 	}
-	pointPointers := make([]*curve.EdwardsPoint, len(points))
+	convertedScalars, scalarPointers := make([]voiscalar.Scalar, len(scalars)), make([]*voiscalar.Scalar, len(scalars))
+	convertedPoints, pointPointers := make([]curve.EdwardsPoint, len(points)), make([]*curve.EdwardsPoint, len(points))
 	for i, p := range points {
-		pointPointers[i] = getEdwardsPoint(p)
+		scalarPointers[i] = convertEdwardsScalar(&convertedScalars[i], getEdwardsScalar(scalars[i]))
+		pointPointers[i] = getEdwardsPoint(p).storeLibraryPoint(&convertedPoints[i])
 	}
-	sum := new(edwardsPoint)
-	sum.value.MultiscalarMulVartime(scalarPointers, pointPointers)
-	return sum
+	return new(edwardsPoint).setLibraryPoint(new(curve.EdwardsPoint).MultiscalarMulVartime(scalarPointers, pointPointers))
+}
+
+// clearCofactor stores 8 times the curve point p in dst, and returns dst.
+func clearCofactor(dst *curve.EdwardsPoint, p Point) *curve.EdwardsPoint {
+	return dst.MulByCofactor(getEdwardsPoint(p).storeLibraryPoint(dst))
 }
 
 // SumSecretProducts removes torsion components for the reason given at edwardsPoint.Multiply.
 func (edwardsGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
 	quotients, cleared := make([]*voiscalar.Scalar, len(scalars)), make([]*curve.EdwardsPoint, len(points))
 	for i, s := range scalars {
-		quotients[i], cleared[i] = divideByCofactor(new(voiscalar.Scalar), s),
-			new(curve.EdwardsPoint).MulByCofactor(getEdwardsPoint(points[i]))
+		quotients[i] = divideByCofactor(new(voiscalar.Scalar), s)
+		cleared[i] = clearCofactor(new(curve.EdwardsPoint), points[i])
 	}
-	sum := new(edwardsPoint)
-	sum.value.MultiscalarMul(quotients, cleared)
-	return sum
+	return new(edwardsPoint).setLibraryPoint(new(curve.EdwardsPoint).MultiscalarMul(quotients, cleared))
 }
 
 // edwardsTable holds multiples of 8X for the reason given at edwardsPoint.Multiply.
 type edwardsTable struct{ multiples *curve.EdwardsBasepointTable }
 
 func (edwardsGroup) NewTable(p Point) Table {
-	var cleared curve.EdwardsPoint
-	return edwardsTable{curve.NewEdwardsBasepointTable(cleared.MulByCofactor(getEdwardsPoint(p)))}
+	return edwardsTable{curve.NewEdwardsBasepointTable(clearCofactor(new(curve.EdwardsPoint), p))}
 }
 
-func (t edwardsTable) Multiply(s Scalar) Point {
+func (t edwardsTable) Multiply(s Scalar) Point { return t.storeProduct(new(edwardsPoint), s) }
+
+func (t edwardsTable) storeProduct(dst *edwardsPoint, s Scalar) *edwardsPoint {
 	var quotient voiscalar.Scalar
-	product := new(edwardsPoint)
-	product.value.MulBasepoint(t.multiples, divideByCofactor(&quotient, s))
-	return product
+	return dst.setLibraryPoint(new(curve.EdwardsPoint).MulBasepoint(t.multiples, divideByCofactor(&quotient, s)))
 }
 
 func getEdwardsScalar(s Scalar) *edwards25519.Scalar { return &s.(*edwardsScalar).value }
-func getEdwardsPoint(p Point) *curve.EdwardsPoint    { return &p.(*edwardsPoint).value }
 
 // convertEdwardsScalar copies a scalar of the library with the faster scalar
 // arithmetic into the type of the library with the faster point arithmetic.
@@ -171,72 +175,20 @@ func (s *edwardsScalar) Append(dst []byte) []byte { return append(dst, s.value.B
 
 func (s *edwardsScalar) AppendLittleEndian(dst []byte) []byte { return s.Append(dst) }
 
-func (v *edwardsPoint) Set(p Point) Point {
-	v.value.Set(getEdwardsPoint(p))
-	return v
-}
-
-func (v *edwardsPoint) Add(p, q Point) Point {
-	v.value.Add(getEdwardsPoint(p), getEdwardsPoint(q))
-	return v
-}
-
-func (v *edwardsPoint) Subtract(p, q Point) Point {
-	v.value.Sub(getEdwardsPoint(p), getEdwardsPoint(q))
-	return v
-}
-
-func (v *edwardsPoint) Negate(p Point) Point {
-	v.value.Neg(getEdwardsPoint(p))
-	return v
-}
-
-func (v *edwardsPoint) MultiplyByPowerOfTwo(exponent int, p Point) Point {
-	v.Set(p)
-	for range exponent / 3 { // The library exports no single doubling.
-		v.value.MulByCofactor(&v.value)
-	}
-	for range exponent % 3 {
-		v.value.Add(&v.value, &v.value)
-	}
-	return v
-}
-
 // Multiply removes the torsion component of p by computing (s/8) * (8p).
 // Otherwise the wire encoding of the product would reveal s modulo 8 to
 // whoever chose p.
 func (v *edwardsPoint) Multiply(s Scalar, p Point) Point {
 	var cleared curve.EdwardsPoint
 	var quotient voiscalar.Scalar
-	v.value.Mul(cleared.MulByCofactor(getEdwardsPoint(p)), divideByCofactor(&quotient, s))
-	return v
+	return v.setLibraryPoint(cleared.Mul(clearCofactor(&cleared, p), divideByCofactor(&quotient, s)))
 }
 
 func (v *edwardsPoint) MultiplyBase(s Scalar) Point {
-	var quotient voiscalar.Scalar
-	v.value.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, divideByCofactor(&quotient, s))
-	return v
+	return edwardsTable{curve.ED25519_BASEPOINT_TABLE}.storeProduct(v, s)
 }
 
 func divideByCofactor(dst *voiscalar.Scalar, s Scalar) *voiscalar.Scalar {
 	var quotient edwards25519.Scalar
 	return convertEdwardsScalar(dst, quotient.Multiply(getEdwardsScalar(s), &inverseCofactor.value))
-}
-
-func (v *edwardsPoint) Equal(q Point) bool {
-	var difference curve.EdwardsPoint
-	return difference.Sub(&v.value, getEdwardsPoint(q)).IsSmallOrder()
-}
-
-func (v *edwardsPoint) IsIdentity() bool { return v.value.IsSmallOrder() }
-
-func (v *edwardsPoint) Append(dst []byte) []byte {
-	var compressed curve.CompressedEdwardsY
-	return append(dst, compressed.SetEdwardsPoint(&v.value)[:]...)
-}
-
-func (v *edwardsPoint) AppendPublic(dst []byte) []byte {
-	var cleared edwardsPoint
-	cleared.value.MulByCofactor(&v.value)
-	return cleared.Append(dst)
 }

@@ -4,85 +4,51 @@ package group
 
 import (
 	"encoding/binary"
-	"slices"
 	"unsafe"
 
-	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// edwardsCoordinates has the memory layout of curve.EdwardsPoint, which exports no coordinates: on
-// these platforms both libraries store a field element as five limbs in radix 2^51. Only this file and
-// ed25519_window_table.go rely on that. TestEdwardsCoordinateLayout fails if an upgrade changes it.
-type edwardsCoordinates struct{ x, y, z, t field.Element }
+// libraryCoordinates has the memory layout of curve.EdwardsPoint, which exports no coordinates: on these platforms it
+// stores x, y, z and t as five limbs in radix 2^51. Only this file relies on that. TestEdwardsCoordinateLayout fails if
+// an upgrade changes it.
+type libraryCoordinates [4][5]uint64
 
 // This declaration compiles only if the two types have the same size.
-var _ [unsafe.Sizeof(curve.EdwardsPoint{})]byte = [unsafe.Sizeof(edwardsCoordinates{})]byte{}
+var _ [unsafe.Sizeof(curve.EdwardsPoint{})]byte = [unsafe.Sizeof(libraryCoordinates{})]byte{}
 
-func getEdwardsCoordinates(p Point) *edwardsCoordinates {
-	return (*edwardsCoordinates)(unsafe.Pointer(getEdwardsPoint(p)))
+const (
+	libraryLimbBits = 51
+	libraryLimbMask = 1<<libraryLimbBits - 1
+)
+
+// setLibraryPoint runs in constant time, as does storeLibraryPoint.
+func (v *edwardsPoint) setLibraryPoint(p *curve.EdwardsPoint) *edwardsPoint {
+	for i, coordinate := range [...]*fp.Elt{&v.x, &v.y, &v.z, &v.t} {
+		// The library's limbs are below 2^54, and 2^255 is congruent to 19. The last limb ends at no more than 2^51 + 8.
+		limbs := &(*libraryCoordinates)(unsafe.Pointer(p))[i]
+		l0 := limbs[0] + 19*(limbs[4]>>libraryLimbBits)
+		l1 := limbs[1] + l0>>libraryLimbBits
+		l2 := limbs[2] + l1>>libraryLimbBits
+		l3 := limbs[3] + l2>>libraryLimbBits
+		l4 := limbs[4]&libraryLimbMask + l3>>libraryLimbBits
+		binary.LittleEndian.PutUint64(coordinate[0:], l0&libraryLimbMask|l1<<51)
+		binary.LittleEndian.PutUint64(coordinate[8:], l1&libraryLimbMask>>13|l2<<38)
+		binary.LittleEndian.PutUint64(coordinate[16:], l2&libraryLimbMask>>26|l3<<25)
+		binary.LittleEndian.PutUint64(coordinate[24:], l3&libraryLimbMask>>39|l4<<12)
+	}
+	return v
 }
 
-// reduceLimbs stores a coordinate with limbs below 2^52 in dst, as package field requires.
-// curve25519-voi allows 2^54, and Add propagates the carries.
-func reduceLimbs(dst, coordinate *field.Element) *field.Element {
-	return dst.Add(coordinate, new(field.Element))
-}
-
-// edwardsD is the curve constant -121665/121666.
-var edwardsD = func() *field.Element {
-	one, d := new(field.Element).One(), new(field.Element)
-	return d.Invert(d.Mult32(one, 121666)).Mult32(d, 121665).Negate(d)
-}()
-
-type affineCoordinates struct{ x, y field.Element }
-
-// convertToAffine shares one inversion among all points (Montgomery's trick), in constant time.
-func convertToAffine(points []Point) []affineCoordinates {
-	var product, inverse, reduced field.Element
-	affine := make([]affineCoordinates, len(points))
-	product.One()
-	for i, point := range points {
-		affine[i].x = product
-		product.Multiply(&product, reduceLimbs(&reduced, &getEdwardsCoordinates(point).z))
+// storeLibraryPoint stores v in dst, with limbs below 2^52, and returns dst.
+func (v *edwardsPoint) storeLibraryPoint(dst *curve.EdwardsPoint) *curve.EdwardsPoint {
+	order := binary.LittleEndian
+	for i, c := range [...]*fp.Elt{&v.x, &v.y, &v.z, &v.t} {
+		w0, w1, w2, w3 := order.Uint64(c[0:]), order.Uint64(c[8:]), order.Uint64(c[16:]), order.Uint64(c[24:])
+		(*libraryCoordinates)(unsafe.Pointer(dst))[i] = [5]uint64{w0 & libraryLimbMask,
+			(w0>>51 | w1<<13) & libraryLimbMask, (w1>>38 | w2<<26) & libraryLimbMask, (w2>>25 | w3<<39) & libraryLimbMask,
+			w3 >> 12}
 	}
-	product.Invert(&product) // The addition law is complete, so no z is zero.
-	for i, point := range slices.Backward(points) {
-		coordinates := getEdwardsCoordinates(point)
-		inverse.Multiply(&affine[i].x, &product)
-		product.Multiply(&product, reduceLimbs(&reduced, &coordinates.z))
-		affine[i].x.Multiply(reduceLimbs(&reduced, &coordinates.x), &inverse)
-		affine[i].y.Multiply(reduceLimbs(&reduced, &coordinates.y), &inverse)
-	}
-	return affine
-}
-
-// appendEdwardsPoints returns the x coordinates as hints.
-func appendEdwardsPoints(dst []byte, points []Point) (extended, hints []byte) {
-	dst, hints = slices.Grow(dst, len(points)*curve.CompressedPointSize), make([]byte, 0, len(points)*HintSize)
-	for _, affine := range convertToAffine(points) {
-		x := affine.x.Bytes()
-		dst, hints = append(dst, affine.y.Bytes()...), append(hints, x...)
-		dst[len(dst)-1] |= x[0] << 7
-	}
-	return dst, hints
-}
-
-// decodeHinted refuses a coordinate whose top bits are all set, so that each is below the field prime. DecodePoint
-// handles the few valid points among those.
-func (v *edwardsPoint) decodeHinted(encoded, hint []byte) bool {
-	const topBits = 1<<63 - 1
-	if binary.LittleEndian.Uint64(hint[24:]) >= topBits || binary.LittleEndian.Uint64(encoded[24:])&topBits == topBits ||
-		hint[0]&1 != encoded[31]>>7 || slices.Contains(smallOrderEncodings, curve.CompressedEdwardsY(encoded)) {
-		return false
-	}
-	c := getEdwardsCoordinates(v)
-	_, _ = c.x.SetBytes(hint) // Fails only for a length other than 32.
-	_, _ = c.y.SetBytes(encoded)
-	c.t.Multiply(&c.x, &c.y)
-	// The curve equation is y^2 - x^2 - 1 - d * t^2 = 0.
-	var residue, term field.Element
-	residue.Square(&c.y).Subtract(&residue, term.Square(&c.x)).Subtract(&residue, c.z.One())
-	residue.Subtract(&residue, term.Square(&c.t).Multiply(&term, edwardsD))
-	return [32]byte(residue.Bytes()) == [32]byte{}
+	return dst
 }

@@ -2,27 +2,23 @@
 
 package group
 
-import "encoding/binary"
+import (
+	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+)
 
-func appendEdwardsPoints(dst []byte, points []Point) (extended, hints []byte) {
-	return appendEachPoint(dst, points), nil
+// setLibraryPoint goes through the encoding, as does storeLibraryPoint. Unlike decodeCompressed, both libraries decode
+// a curve point in constant time, and they cannot fail for one.
+func (v *edwardsPoint) setLibraryPoint(p *curve.EdwardsPoint) *edwardsPoint {
+	decoded, _ := new(edwards25519.Point).SetBytes(new(curve.CompressedEdwardsY).SetEdwardsPoint(p)[:])
+	x, y, z, t := decoded.ExtendedCoordinates()
+	*v = edwardsPoint{fp.Elt(x.Bytes()), fp.Elt(y.Bytes()), fp.Elt(z.Bytes()), fp.Elt(t.Bytes())}
+	return v
 }
 
-func (v *edwardsPoint) decodeHinted(_, _ []byte) bool { return false }
-
-func newEdwardsWindowTable(p Point, _ int) windowTable {
-	return edwardsGroup{}.NewTable(p).(edwardsTable)
+// storeLibraryPoint stores v in dst, and returns dst.
+func (v *edwardsPoint) storeLibraryPoint(dst *curve.EdwardsPoint) *curve.EdwardsPoint {
+	_, _ = dst.SetCompressedY((*curve.CompressedEdwardsY)(v.Append(nil)))
+	return dst
 }
-
-func (t edwardsTable) addMultiple(sum Point, value *multiplier, _ int) {
-	sum.Add(sum, t.Multiply(new(edwardsScalar).SetUint64(binary.LittleEndian.Uint64(value[1:]))))
-}
-
-// PublicTable multiplies one fixed Ed25519 point by public scalars. It is safe for concurrent use.
-type PublicTable struct{ table Table }
-
-// NewPublicTable prepares the Ed25519 point p.
-func NewPublicTable(p Point) *PublicTable { return &PublicTable{edwardsGroup{}.NewTable(p)} }
-
-// AddMultiple adds s times the table's point to sum.
-func (t *PublicTable) AddMultiple(sum Point, s Scalar) { sum.Add(sum, t.table.Multiply(s)) }

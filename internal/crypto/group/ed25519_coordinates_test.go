@@ -35,7 +35,7 @@ func listLeafFields(fieldType reflect.Type, offset uintptr) (fields []string) {
 
 func TestEdwardsCoordinateLayout(t *testing.T) {
 	actual, expected := listLeafFields(reflect.TypeFor[curve.EdwardsPoint](), 0),
-		listLeafFields(reflect.TypeFor[edwardsCoordinates](), 0)
+		listLeafFields(reflect.TypeFor[libraryCoordinates](), 0)
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("curve.EdwardsPoint has the fields %v, expected %v", actual, expected)
 	}
@@ -44,7 +44,7 @@ func TestEdwardsCoordinateLayout(t *testing.T) {
 		g := Ed25519Group
 		inputs, scalars := drawPoints(t, g, 2)
 		p, q := inputs[0], inputs[1]
-		torsion := &edwardsPoint{*curve.EIGHT_TORSION[rapid.IntRange(0, 7).Draw(t, "torsion")]}
+		torsion := new(edwardsPoint).setLibraryPoint(curve.EIGHT_TORSION[rapid.IntRange(0, 7).Draw(t, "torsion")])
 		points := []Point{
 			p, torsion, g.NewPoint(), g.NewPoint().Add(p, torsion), g.NewPoint().Subtract(p, q), g.NewPoint().Negate(p),
 			g.NewPoint().MultiplyByPowerOfTwo(3, p), g.NewPoint().Multiply(scalars[0], q), g.NewTable(p).Multiply(scalars[1]),

@@ -1,12 +1,10 @@
-//go:build (amd64 || arm64) && !force32bit
-
 package group
 
 import (
 	"crypto/subtle"
-	"unsafe"
+	"encoding/binary"
 
-	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 const (
@@ -15,96 +13,55 @@ const (
 	edwardsWindowSize = 1 << (edwardsDigitBits - 1)
 )
 
-// nielsPoint is an affine point as y + x, y - x and 2dxy, padded to two blocks.
-type nielsPoint struct {
-	sum, difference, product field.Element
-	_                        uint64
-}
+// edwardsWindowTable holds the affine coordinates of listAffineMultiples, without each window's identity.
+type edwardsWindowTable []scanTable
 
-// This declaration compiles only if the two types have the same size.
-var _ [unsafe.Sizeof(nielsPoint{})]byte = [unsafe.Sizeof([2]limbBlock{})]byte{}
-
-func (n *nielsPoint) getBlocks() *[2]limbBlock { return (*[2]limbBlock)(unsafe.Pointer(n)) }
-
-// edwardsWindowTable holds the windows of listWindowMultiples without the identity, for each block of a nielsPoint.
-type edwardsWindowTable [2][]scanTable
-
-// listNielsPoints returns listWindowMultiples of p without its torsion component, through which the encoding of a
+// listAffineMultiples returns listWindowMultiples of p without its torsion component, through which the encoding of a
 // product would reveal the low bits of the multiplier.
-func listNielsPoints(p Point, maxBits, digitBits int) []nielsPoint {
+func listAffineMultiples(p Point, maxBits, digitBits int) []affineCoordinates {
 	g := edwardsGroup{}
-	multiples := listWindowMultiples(g, g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p), maxBits, digitBits)
-	points := make([]nielsPoint, len(multiples))
-	for index, affine := range convertToAffine(multiples) {
-		n := &points[index]
-		n.sum.Add(&affine.y, &affine.x)
-		n.difference.Subtract(&affine.y, &affine.x)
-		n.product.Multiply(&affine.x, &affine.y).Multiply(&n.product, edwardsD).Add(&n.product, &n.product)
-	}
-	return points
+	cleared := g.NewPoint().Multiply(g.NewScalar().SetUint64(1), p)
+	return convertToAffine(listWindowMultiples(g, cleared, maxBits, digitBits))
 }
 
-func newEdwardsWindowTable(p Point, maxBits int) windowTable {
-	var blocks [2][]limbBlock
-	for index, n := range listNielsPoints(p, maxBits, edwardsDigitBits) {
-		if index%(edwardsWindowSize+1) != 0 {
-			blocks[0], blocks[1] = append(blocks[0], n.getBlocks()[0]), append(blocks[1], n.getBlocks()[1])
+func newEdwardsWindowTable(p Point, maxBits int) edwardsWindowTable {
+	var blocks []limbBlock
+	for index, affine := range listAffineMultiples(p, maxBits, edwardsDigitBits) {
+		if index%(edwardsWindowSize+1) == 0 {
+			continue
 		}
+		var block limbBlock
+		for limb := range len(block) / 2 {
+			block[limb] = binary.LittleEndian.Uint64(affine.x[8*limb:])
+			block[len(block)/2+limb] = binary.LittleEndian.Uint64(affine.y[8*limb:])
+		}
+		blocks = append(blocks, block)
 	}
-	return &edwardsWindowTable{newScanTables(blocks[0], edwardsWindowSize), newScanTables(blocks[1], edwardsWindowSize)}
+	return newScanTables(blocks, edwardsWindowSize)
 }
 
-func (t *edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
-	p := getReducedCoordinates(sum)
-	var selected nielsPoint
-	var zero, one field.Element
-	one.One()
+func (t edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {
+	p := getEdwardsPoint(sum)
+	var block limbBlock
+	var selected edwardsPoint
+	var niels nielsPoint
 	for window := range countWindows(bitCount, edwardsDigitBits) {
 		magnitude, isNegative := value.getBoothDigit(window, edwardsDigitBits)
-		for part, windows := range t {
-			windows[window].selectBlock(&selected.getBlocks()[part], int(magnitude)-1)
+		t[window].selectBlock(&block, int(magnitude)-1)
+		isZero := uint64(subtle.ConstantTimeEq(int32(magnitude), 0))
+		for limb := range len(block) / 2 { // A zero digit selects the identity, (0, 1).
+			binary.LittleEndian.PutUint64(selected.x[8*limb:], block[limb]&(isZero-1))
+			binary.LittleEndian.PutUint64(selected.y[8*limb:], block[len(block)/2+limb]&(isZero-1)|isZero>>limb)
 		}
-		isZero := subtle.ConstantTimeEq(int32(magnitude), 0)
-		selected.sum.Select(&one, &selected.sum, isZero)
-		selected.difference.Select(&one, &selected.difference, isZero)
-		selected.product.Select(&zero, &selected.product, isZero)
-		// Negating x swaps y + x with y - x, and negates 2dxy.
-		var negated field.Element
-		selected.sum.Swap(&selected.difference, int(isNegative))
-		selected.product.Select(negated.Negate(&selected.product), &selected.product, int(isNegative))
-		p.addNielsPoint(&selected)
+		fp.Neg(&selected.t, &selected.x)
+		fp.Cmov(&selected.x, &selected.t, uint(isNegative))
+		fp.Mul(&selected.t, &selected.x, &selected.y)
+		p.addNielsPoint(p, niels.setPoint(&selected), nil, false, true)
 	}
-}
-
-// getReducedCoordinates prepares p for addNielsPoint.
-func getReducedCoordinates(p Point) *edwardsCoordinates {
-	c := getEdwardsCoordinates(p)
-	for _, coordinate := range [...]*field.Element{&c.x, &c.y, &c.z, &c.t} {
-		reduceLimbs(coordinate, coordinate)
-	}
-	return c
-}
-
-// addNielsPoint is the complete mixed addition of Hisil, Wong, Carter and Dawson (ePrint 2008/522, section 3.1), with
-// the paper's variable names.
-func (p *edwardsCoordinates) addNielsPoint(n *nielsPoint) {
-	var a, b, c, d, e, f, g, h field.Element
-	a.Subtract(&p.y, &p.x).Multiply(&a, &n.difference)
-	b.Add(&p.y, &p.x).Multiply(&b, &n.sum)
-	c.Multiply(&p.t, &n.product)
-	d.Add(&p.z, &p.z)
-	e.Subtract(&b, &a)
-	f.Subtract(&d, &c)
-	g.Add(&d, &c)
-	h.Add(&b, &a)
-	p.x.Multiply(&e, &f)
-	p.y.Multiply(&g, &h)
-	p.z.Multiply(&f, &g)
-	p.t.Multiply(&e, &h)
 }
 
 const (
-	// publicDigitBits gives a PublicTable 180 KB.
+	// publicDigitBits gives a PublicTable 136 KB.
 	publicDigitBits  = 6
 	publicWindowSize = 1<<(publicDigitBits-1) + 1
 	// edwardsScalarBits is the length of the group's order.
@@ -116,7 +73,12 @@ type PublicTable struct{ multiples []nielsPoint }
 
 // NewPublicTable prepares the Ed25519 point p, at the cost of about 100 products.
 func NewPublicTable(p Point) *PublicTable {
-	return &PublicTable{listNielsPoints(p, edwardsScalarBits, publicDigitBits)}
+	affine := listAffineMultiples(p, edwardsScalarBits, publicDigitBits)
+	table := &PublicTable{make([]nielsPoint, len(affine))}
+	for index := range affine {
+		table.multiples[index].setPoint(new(edwardsPoint).setAffine(&affine[index]))
+	}
+	return table
 }
 
 // AddMultiple adds s times the table's point to sum.
@@ -129,13 +91,9 @@ func (t *PublicTable) AddMultiple(sum Point, s Scalar) {
 		magnitude, _ := value.getBoothDigit(window, publicDigitBits)
 		selected[window] = t.multiples[window*publicWindowSize+int(magnitude)]
 	}
-	p := getReducedCoordinates(sum)
+	p := getEdwardsPoint(sum)
 	for window := range selected {
-		n := &selected[window]
-		if _, isNegative := value.getBoothDigit(window, publicDigitBits); isNegative == 1 {
-			n.sum, n.difference = n.difference, n.sum
-			n.product.Negate(&n.product)
-		}
-		p.addNielsPoint(n)
+		_, isNegative := value.getBoothDigit(window, publicDigitBits)
+		p.addNielsPoint(p, &selected[window], nil, isNegative == 1, true)
 	}
 }

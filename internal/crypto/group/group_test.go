@@ -64,7 +64,7 @@ func drawPoint(t *rapid.T, g Group) (Point, Scalar) {
 	logarithm := drawScalar(t, g)
 	point := g.NewPoint().MultiplyBase(logarithm)
 	if g.GetID() == Ed25519 {
-		point.Add(point, &edwardsPoint{*rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")})
+		point.Add(point, new(edwardsPoint).setLibraryPoint(rapid.SampledFrom(curve.EIGHT_TORSION[:]).Draw(t, "torsion")))
 	}
 	return point, logarithm
 }
@@ -122,7 +122,6 @@ func TestPointArithmeticMatchesIndependentLibraries(t *testing.T) {
 
 func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 	checkPerGroup(t, func(t *rapid.T, g Group) {
-		// curve25519-voi changes algorithm at 190 points.
 		count := rapid.SampledFrom([]int{0, 1, 2, 3, 31, 200}).Draw(t, "count")
 		scalars, points, sum := make([]Scalar, count), make([]Point, count), g.NewScalar()
 		for i := range count {

@@ -46,15 +46,19 @@ func SetReduced(dst Scalar, wide *[64]byte) Scalar {
 }
 
 // SetUint128 stores high * 2^64 + low in dst, and returns dst.
-func SetUint128(dst Scalar, high, low uint64) Scalar {
+func SetUint128(dst Scalar, high, low uint64) Scalar { return setInteger(dst, &uint256{low, high}) }
+
+// setInteger takes a value below every group's order, and returns dst.
+func setInteger(dst Scalar, value *uint256) Scalar {
 	var encoded [ScalarSize]byte
-	if _, isEdwards := dst.(*edwardsScalar); isEdwards {
-		binary.LittleEndian.PutUint64(encoded[:], low)
-		binary.LittleEndian.PutUint64(encoded[8:], high)
-	} else {
-		binary.BigEndian.PutUint64(encoded[ScalarSize-8:], low)
-		binary.BigEndian.PutUint64(encoded[ScalarSize-16:], high)
+	_, isEdwards := dst.(*edwardsScalar)
+	for index, limb := range value {
+		if isEdwards {
+			binary.LittleEndian.PutUint64(encoded[8*index:], limb)
+		} else {
+			binary.BigEndian.PutUint64(encoded[ScalarSize-8*(index+1):], limb)
+		}
 	}
-	_ = setCanonical(dst, encoded[:]) // The value is below every group's order.
+	_ = setCanonical(dst, encoded[:])
 	return dst
 }

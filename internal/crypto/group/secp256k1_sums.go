@@ -1,18 +1,11 @@
 package group
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
 	"sync"
 )
 
 const (
-	// nafWidth balances the 8 odd multiples of a point against one addition per 6 bits of its scalar.
-	nafWidth         = 5
-	oddMultipleCount = 1 << (nafWidth - 2)
-	// positionCount includes the position of a last carry.
-	positionCount = 8*ScalarSize + 1
 	// minAffinePointCount is the size from which a sum fills affine batches.
 	minAffinePointCount = 8
 	// A round has one step for every rowsPerStep rows, and at least minRoundSize. That balances the length of an addition
@@ -94,7 +87,7 @@ type halfProduct struct {
 // setDigits expands a big-endian magnitude, with negated digits if isNegative is 1. It returns the number of positions.
 func (h *halfProduct) setDigits(magnitude *[ScalarSize]byte, isNegative int) (length int) {
 	weight := uint256(loadLimbs(magnitude))
-	for position, digit := range enumerateNAFDigits(&weight) {
+	for position, digit := range enumerateNAFDigits(&weight, nafWidth) {
 		h.digits[position], length = int8(1-2*isNegative)*digit, position+1
 	}
 	return length
@@ -150,31 +143,12 @@ func listNAFTerms(weights []uint256) [][]nafTerm {
 		terms[position] = storage[position*expectedLength:][:0:expectedLength]
 	}
 	for index := range weights {
-		for position, digit := range enumerateNAFDigits(&weights[index]) {
+		for position, digit := range enumerateNAFDigits(&weights[index], nafWidth) {
 			terms[position] = append(terms[position], nafTerm{int32(index), int32(digit)})
 			usedCount = max(usedCount, position+1)
 		}
 	}
 	return terms[:usedCount]
-}
-
-// enumerateNAFDigits yields the position and the value of each nonzero digit of a non-adjacent form, lowest first.
-func enumerateNAFDigits(weight *uint256) iter.Seq2[int, int8] {
-	return func(yield func(int, int8) bool) {
-		var carry uint64
-		for position := 0; position < positionCount; {
-			window := weight.readBits(position)&(1<<nafWidth-1) + carry
-			if window%2 == 0 {
-				position += min(bits.TrailingZeros64(window), nafWidth)
-				continue
-			}
-			carry = window >> (nafWidth - 1)
-			if !yield(position, int8(window)-int8(carry<<nafWidth)) {
-				return
-			}
-			position += nafWidth
-		}
-	}
 }
 
 // loadAffineRows returns the first len(rows[0]) points of each row, with room for as many further rows and one more.

@@ -3,6 +3,7 @@ package signature
 import (
 	"crypto/sha512"
 	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,20 +20,27 @@ type Batch struct {
 	verified *VerifiedSet
 }
 
-// decodedKeys caches decodeKey. lru.New fails only for a capacity below 1.
-var decodedKeys, _ = lru.New[PublicKey, group.Point](expandedKeyCapacity)
+// preparedKeys caches prepareKey. lru.New fails only for a capacity below 1.
+var preparedKeys, _ = lru.New[PublicKey, *group.PreparedPoint](expandedKeyCapacity)
 
-// decodeKey returns a shared point, or nil if key is no wire point.
-func decodeKey(key PublicKey) group.Point {
-	if point, found := decodedKeys.Get(key); found {
-		return point
+// getPreparedBase returns -8G. See equationSum.
+var getPreparedBase = sync.OnceValue(func() *group.PreparedPoint {
+	g := group.Ed25519Group
+	return group.NewPreparedPoint(g.NewPoint().MultiplyBase(g.NewScalar().Negate(cofactor)))
+})
+
+// prepareKey returns nil if key is no wire point.
+func prepareKey(key PublicKey) *group.PreparedPoint {
+	if prepared, found := preparedKeys.Get(key); found {
+		return prepared
 	}
 	point, err := group.Ed25519Group.DecodePoint(slices.Clone(key[:]))
 	if err != nil {
 		return nil
 	}
-	decodedKeys.Add(key, point)
-	return point
+	prepared := group.NewPreparedPoint(point)
+	preparedKeys.Add(key, prepared)
+	return prepared
 }
 
 // GetNoncePoint returns the encoding of the signature's R.
@@ -112,16 +120,20 @@ func VerifyBatches(batches []*Batch) []bool {
 // equationSum is a random linear combination of the equations 8sG = 8R + 8kA of ZIP 215. Read as wire points, R and A
 // denote the elements 8R and 8A.
 type equationSum struct {
-	baseFactor group.Scalar
-	factors    []group.Scalar
-	points     []group.Point
+	weights     []group.Scalar
+	noncePoints []group.Point
+	// keys holds the result of getPreparedBase, and then each key once. factors is indexed like it.
+	keys    []*group.PreparedPoint
+	factors []group.Scalar
 	// keyFactors holds the element of factors that belongs to each key.
 	keyFactors map[PublicKey]group.Scalar
 }
 
 func newEquationSum(entryCount int) *equationSum {
-	return &equationSum{baseFactor: group.Ed25519Group.NewScalar(), factors: make([]group.Scalar, 0, 2*entryCount),
-		points: make([]group.Point, 0, 2*entryCount), keyFactors: make(map[PublicKey]group.Scalar, entryCount/2)}
+	return &equationSum{weights: make([]group.Scalar, 0, entryCount), noncePoints: make([]group.Point, 0, entryCount),
+		keys:       append(make([]*group.PreparedPoint, 0, entryCount+1), getPreparedBase()),
+		factors:    append(make([]group.Scalar, 0, entryCount+1), group.Ed25519Group.NewScalar()),
+		keyFactors: make(map[PublicKey]group.Scalar, entryCount/2)}
 }
 
 // addBatch returns false, and leaves the sum unusable, if a scalar or a point does not decode. That does not refute the
@@ -149,21 +161,18 @@ func (s *equationSum) addEntry(entry *batchEntry, noncePoint group.Point, weight
 	if err != nil {
 		return false
 	}
-	s.baseFactor.Add(s.baseFactor, response.Multiply(response, weight))
-	s.factors, s.points = append(s.factors, weight), append(s.points, noncePoint)
+	s.factors[0].Add(s.factors[0], response.Multiply(response, weight))
+	s.weights, s.noncePoints = append(s.weights, weight), append(s.noncePoints, noncePoint)
 	challenge.Multiply(challenge, weight)
 	if factor, found := s.keyFactors[entry.key]; found {
 		factor.Add(factor, challenge)
 		return true
 	}
-	key := decodeKey(entry.key)
-	s.keyFactors[entry.key], s.factors, s.points = challenge, append(s.factors, challenge), append(s.points, key)
+	key := prepareKey(entry.key)
+	s.keyFactors[entry.key], s.factors, s.keys = challenge, append(s.factors, challenge), append(s.keys, key)
 	return key != nil
 }
 
 func (s *equationSum) isSatisfied() bool {
-	g := group.Ed25519Group
-	baseFactor := g.NewScalar().SetUint64(8)
-	return g.MultiplyMany(s.factors, s.points).Equal(g.NewPoint().MultiplyBase(baseFactor.Multiply(baseFactor,
-		s.baseFactor)))
+	return group.SumPreparedProducts(s.weights, s.noncePoints, s.factors, s.keys).IsIdentity()
 }

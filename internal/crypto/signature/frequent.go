@@ -51,7 +51,7 @@ func findTable(key PublicKey) *group.PublicTable {
 		frequentKeys.Add(key, frequent)
 	}
 	if frequent.useCount.Add(1) == minTableUseCount {
-		if point := decodeKey(key); point != nil {
+		if point, err := group.Ed25519Group.DecodePoint(key[:]); err == nil {
 			frequent.table.Store(group.NewPublicTable(point))
 		}
 	}
