@@ -20,4 +20,4 @@ None yet. The check is unchanged, because a change needs a second reviewer. It s
 
 ## Test
 
-`TestKnownIssueCheckTakesACopiedForkForTheHistory` in `internal/testbed/simulation`, an expected failure.
+`TestKnownIssueCheckTakesACopiedForkForTheHistory` in `internal/testbed/simulation`, an expected failure. It puts the forked form into the history directly, because every change of a session's timing moves the failing seeds.
