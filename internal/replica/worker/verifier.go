@@ -32,6 +32,8 @@ type verifiedSession struct {
 	draft      *protocol.KeyDraft
 	// isAssembled is set if draft comes from the members, so that an invalid one says nothing about the runner's.
 	isAssembled bool
+	// hasEarlyInputs is set after a request without a draft.
+	hasEarlyInputs bool
 	// While isVerifying is set, offloaded work owns inputs.
 	isVerifying bool
 	inputs      protocol.DisputeInputs
@@ -92,7 +94,7 @@ func (v *verifier) handleRequest(runner int, request *message.KeyVerificationReq
 		}
 	}
 	s.hasRequest = request.Draft != nil || s.announced != 0 || len(request.Justifications) > 0
-	s.draft, s.isAssembled = request.Draft, false
+	s.draft, s.isAssembled, s.hasEarlyInputs = request.Draft, false, s.hasEarlyInputs || request.Draft == nil
 	v.serveRequest(s)
 }
 
@@ -175,6 +177,11 @@ func (v *verifier) verifyDraft(
 // verifyInputs brings s.inputs up to date with what the runner has sent, on several cores, and then calls done.
 func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, done func()) {
 	dealings, justifications, inputs, announced := s.dealings, s.justifications, &s.inputs, s.announced
+	// One batch takes less CPU time than several. A runner that sends nothing before its draft saves work too.
+	batchSize := protocol.MaxCommitteeSize
+	if v.HasIdleCores() && s.hasEarlyInputs {
+		batchSize = dispute.JustificationBatchSize
+	}
 	var checks []*protocol.JustificationCheck
 	pendingCount := 1
 	finishPart := func() {
@@ -197,10 +204,6 @@ func (v *verifier) verifyInputs(s *verifiedSession, draft *protocol.KeyDraft, do
 			}
 		}
 	}, func() {
-		batchSize := dispute.JustificationBatchSize
-		if !v.HasIdleCores() { // One batch takes less CPU time than several.
-			batchSize = protocol.MaxCommitteeSize
-		}
 		for batch := range slices.Chunk(checks, batchSize) {
 			pendingCount++
 			v.Loop.Offload(func() { s.VerifyJustifications(batch) }, finishPart)

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
 // floodParameters accept no honest dealer, and justify at once.
@@ -23,7 +25,8 @@ func readProcessorTime() time.Duration {
 type sessionWork struct {
 	sessionCost
 	processorTime time.Duration
-	byteCount     int
+	// messageCount and byteCount cover the results of isSessionMessage.
+	messageCount, byteCount int
 	// encryptionCount counts honest dealers' verifiable encryptions, and auditedCount the unused dealings that honest
 	// members receive.
 	encryptionCount, auditedCount int
@@ -35,6 +38,22 @@ func startWarmCluster(t *testing.T, faultLimit int) *colludingCluster {
 	c.SaturateProcessors()
 	c.measureWork(floodParameters)
 	return c
+}
+
+// isTransmitted selects one of the two copies of a colluder's message: the one between its interceptor and the network.
+func (c *colludingCluster) isTransmitted(sent *refereetest.Message) bool {
+	return sent.IsDropped == (c.colluders[sent.To] != nil)
+}
+
+// isSessionMessage reports whether the colluders can change the number or the size of messages like m.
+func isSessionMessage(m message.Message) bool {
+	switch m.(type) {
+	case *message.DealResponse, *message.DisputeUpdate, *message.AcknowledgementSubmission, *message.DealingRejection,
+		*message.JustificationSubmission, *message.KeyVerificationRequest, *message.LateHeader, *message.LateHeaderSettled,
+		*message.DealingAuditRequest, *message.DealingAuditResponse:
+		return true
+	}
+	return false
 }
 
 func (c *colludingCluster) measureWork(parameters delayParameters) (work sessionWork) {
@@ -56,31 +75,56 @@ func (c *colludingCluster) measureWork(parameters delayParameters) (work session
 				work.auditedCount += len(content.Dealings)
 			}
 		}
-		if !sent.IsDropped {
+		if c.isTransmitted(sent) && isSessionMessage(sent.Content) {
+			work.messageCount++
 			work.byteCount += len(message.Append(nil, sent.Content))
 		}
 	}
 	return work
 }
 
-// With -v and -strategy-count, it logs each strategy's processor time as a multiple of a flood's. Each is the least of
-// three keys, in turn. Run it with -parallel 1, because it measures the whole process.
+// estimateTime adds what real links would cost both ends.
+func (w sessionWork) estimateTime() time.Duration {
+	const messageTime, byteTime = 80 * time.Microsecond, 4 * time.Nanosecond
+	return w.processorTime + time.Duration(w.messageCount)*messageTime + time.Duration(w.byteCount)*byteTime
+}
+
+// drawCostParameters adds the choices that cause work, but no delay.
+func drawCostParameters(random *rand.Rand) delayParameters {
+	parameters := drawDelayParameters(random)
+	parameters.lateDealingInterval = time.Duration(random.IntN(3)*random.IntN(20)) * time.Millisecond
+	if random.IntN(3) == 0 {
+		parameters.repeatCount, parameters.repeatedAnswers = 1+random.IntN(4), repeatedAnswer(1+random.IntN(7))
+		parameters.repeatTime = time.Duration(random.IntN(200)) * time.Millisecond
+	}
+	return parameters
+}
+
+// logCost logs the estimated time of parameters as a multiple of a flood's. Each is the least of three keys, in turn.
+func logCost(t *testing.T, parameters delayParameters) {
+	c, flood := startWarmCluster(t, 10), floodParameters
+	flood.rejectsHeaders = true
+	floodTime, least := time.Hour, sessionWork{processorTime: time.Hour}
+	for range 3 {
+		floodTime = min(floodTime, c.measureWork(flood).estimateTime())
+		if work := c.measureWork(parameters); work.estimateTime() < least.estimateTime() {
+			least = work
+		}
+	}
+	t.Logf("%.2f times: %s %+v, %+v", float64(least.estimateTime())/float64(floodTime), t.Name(), least, parameters)
+}
+
+// With -v and -strategy-count, it logs the cost of each variant of worst-cost, and of random strategies. Run it with
+// -parallel 1, because it measures the whole process.
 func TestSearchCostStrategies(t *testing.T) {
 	if *strategyCount == 0 {
 		t.Skip("-strategy-count is 0")
 	}
+	for index, parameters := range delayVariants[cheat.WorstCost] {
+		t.Run(fmt.Sprint("variant", index), func(t *testing.T) { logCost(t, parameters) })
+	}
 	for seed := range uint64(*strategyCount) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			parameters, c := drawDelayParameters(rand.New(rand.NewPCG(seed, 2))), startWarmCluster(t, 10)
-			floodTime, least := time.Hour, sessionWork{processorTime: time.Hour}
-			for range 3 {
-				floodTime = min(floodTime, c.measureWork(floodParameters).processorTime)
-				if work := c.measureWork(parameters); work.processorTime < least.processorTime {
-					least = work
-				}
-			}
-			t.Logf("%.2f times: %+v, seed %d %+v", float64(least.processorTime)/float64(floodTime), least, seed, parameters)
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { logCost(t, drawCostParameters(rand.New(rand.NewPCG(seed, 2)))) })
 	}
 }
 

@@ -9,6 +9,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
+// maxDiscardedCount bounds the acknowledgements that a member can have verified in vain between two retransmissions. An
+// honest member causes one as a victim, and one after a restart.
+const maxDiscardedCount = 2
+
 // addAcknowledgement queues a member's acknowledgement for the next batch.
 func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *protocol.Acknowledgement) {
 	s, member := d.session, acknowledgement.Member
@@ -26,9 +30,40 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 		state.answerTime = d.runner.config.Loop.Now()
 		d.countHeaderAnswer()
 	}
-	if d.headerGrace.isStarted || d.lastRetransmitTime > 0 || d.stragglerTime != 0 {
+	if (d.headerGrace.isStarted || d.lastRetransmitTime > 0 || d.stragglerTime != 0) && d.needsVerification(member) {
 		d.evaluateRounds()
 	}
+}
+
+// needsVerification reports whether member has an unverified acknowledgement that is worth its cost. Once t members
+// have accepted the first dealings, a runner that saves work skips each further one that leaves a dealing unanswered:
+// an honest member answers all that it receives.
+func (d *dispute) needsVerification(member protocol.Index) bool {
+	state := &d.members[member-1]
+	switch {
+	case state.unverified == nil || state.discardedCount >= maxDiscardedCount:
+		return false
+	case state.acknowledgement == nil: // A victim repeats its combination until it has received the bodies.
+		return !state.needsDealings || state.unverified.Basis.Combined == 0
+	}
+	return !d.savesWork || !d.hasQuorum || d.lastRetransmitTime > d.firstServeTime || d.findUnanswered(member) == 0
+}
+
+// findUnanswered returns the served dealers that member has neither rejected nor claimed to accept.
+func (d *dispute) findUnanswered(member protocol.Index) protocol.IndexSet {
+	state := &d.members[member-1]
+	return d.served &^ (state.getAccepted() | state.claimed | state.rejected | d.ejectedDealers)
+}
+
+// isAwaitingLateAnswers reports whether a member that has accepted the first dealings may still answer the latest batch
+// within a grace period.
+func (d *dispute) isAwaitingLateAnswers() bool {
+	for member := range (d.acknowledged &^ d.ejectedMembers).All() {
+		if d.firstServed&^d.members[member-1].getAccepted() == 0 && d.findUnanswered(member) != 0 {
+			return !d.hasPassed(d.lastServeTime + d.getGracePeriod())
+		}
+	}
+	return false
 }
 
 // verifyDueAcknowledgements keeps at most one batch running. An idle runner starts with the t-th answer. A busy one
@@ -36,12 +71,13 @@ func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *
 func (d *dispute) verifyDueAcknowledgements() {
 	isDue := d.headerGrace.isStarted && (d.hasIdleCores || d.findRunningMembers()&^d.answered == 0) ||
 		d.hasExpired(&d.headerGrace) || d.lastRetransmitTime > d.firstServeTime
-	if !isDue || d.combination == nil || d.isVerifyingAcknowledgements {
+	if !isDue || d.combination == nil || d.isVerifyingAcknowledgements ||
+		!d.hasIdleCores && d.hasQuorum && d.answered == d.checked && d.isAwaitingLateAnswers() {
 		return
 	}
 	var batch []*protocol.Acknowledgement
-	for index := range d.members {
-		if state := &d.members[index]; state.unverified != nil {
+	for member := range d.answered.All() {
+		if state := &d.members[member-1]; d.needsVerification(member) {
 			batch, state.unverified = append(batch, state.unverified), nil
 		}
 	}
@@ -75,8 +111,14 @@ func (d *dispute) recordAcknowledgement(acknowledgement *protocol.Acknowledgemen
 	case d.isFinished:
 	case !isValid:
 		state.needsDealings = true
+		state.discardedCount++
 	case previous&^acknowledgement.Accepted != 0:
 		// The member has restarted, and must check the earlier dealings again to sign one complete acknowledgement.
+		state.discardedCount++
+		if state.isResent {
+			return
+		}
+		state.isResent = true
 		operator := d.session.GetMember(member).SigningKey
 		update := d.newUpdate(operator, true)
 		update.ExchangeProofs, update.Dealings = d.session.Signed.ExchangeProofs, d.listDealings(previous)
@@ -116,7 +158,8 @@ func (d *dispute) combinePads() *protocol.DisputeInputs {
 
 // addRejection ends a member's complaint window for served dealings.
 func (d *dispute) addRejection(from signature.PublicKey, dealers protocol.IndexSet) {
-	if member := protocol.FindIndex(d.session.Members, from); member != 0 {
+	member := protocol.FindIndex(d.session.Members, from)
+	if member != 0 && dealers&d.served&^d.members[member-1].rejected != 0 {
 		d.members[member-1].rejected |= dealers & d.served
 		for dealer := range (dealers & d.served).All() {
 			d.dealers[dealer-1].rejectedBy.Add(member)

@@ -9,16 +9,24 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// dealingBatchSize lets an idle runner validate dealings on several cores, and while others arrive.
-const dealingBatchSize = 8
+const (
+	// dealingBatchSize lets an idle runner validate dealings on several cores, and while others arrive.
+	dealingBatchSize = 8
+	// maxDealingCount is how many different dealings of one dealer a session validates. Two prove an equivocation.
+	maxDealingCount = 2
+)
 
 // addDealing takes a dealing only from its dealer.
 func (d *dispute) addDealing(from signature.PublicKey, dealing *protocol.Dealing) {
 	s, dealer := d.session, dealing.Header.Dealer
-	if dealer == 0 || dealer != protocol.FindIndex(s.GetDealers(), from) || d.dealers[dealer-1].isKnown(dealing) {
+	if dealer == 0 || dealer != protocol.FindIndex(s.GetDealers(), from) {
 		return
 	}
 	state := &d.dealers[dealer-1]
+	if state.receivedCount == maxDealingCount || state.isKnown(dealing) {
+		return
+	}
+	state.receivedCount++
 	state.received, d.unvalidated = dealing, append(d.unvalidated, dealing)
 	if !d.arrived.Contains(dealer) {
 		d.arrived.Add(dealer)

@@ -60,6 +60,8 @@ type dispute struct {
 	recipients protocol.IndexSet
 	// hasQuorum is set once t members have accepted all of firstServed.
 	hasQuorum bool
+	// hasEnoughDealers is set if the latest evaluation expected t of the served dealers to qualify.
+	hasEnoughDealers bool
 	// lateBatchCount counts the batches of dealings that were served after firstServed.
 	lateBatchCount int
 	// lateDealers is the result of selectLateDealers in the running evaluation.
@@ -86,6 +88,10 @@ type memberState struct {
 	// unverified is the latest acknowledgement that waits for a batch, or nil. answerTime is when the first one arrived.
 	unverified *protocol.Acknowledgement
 	answerTime time.Duration
+	// discardedCount counts the acknowledgements since the last retransmission that were verified and not kept.
+	discardedCount int
+	// isResent is set if the dealings that it had accepted were sent again since then.
+	isResent bool
 	// claimed lists the dealings that its latest acknowledgement accepts, whether or not that is valid.
 	claimed protocol.IndexSet
 	// needsDealings is set after an acknowledgement that is invalid, which it is if a combined share is.
@@ -116,8 +122,9 @@ const (
 
 type dealerState struct {
 	stage dealerStage
-	// received is the latest dealing that has arrived.
-	received *protocol.Dealing
+	// received is the latest dealing that has arrived, and receivedCount the number of different ones.
+	received      *protocol.Dealing
+	receivedCount int
 	// header is the first authentic header, even that of a malformed dealing.
 	header                 *protocol.Header
 	dealing                *protocol.ParsedDealing
@@ -128,6 +135,8 @@ type dealerState struct {
 	early         earlyRequest
 	// substitute is the answer of a dealer whose earlier recipients leave no room for the requested ones, or nil.
 	substitute *protocol.Justification
+	// mayOmitSignature is set if the latest request for a justification allowed an unsigned one.
+	mayOmitSignature bool
 	// hasOwnRecipients is set once the runner has followed a substitute.
 	hasOwnRecipients                                 bool
 	arrivalTime, quorumTime, requestTime, answerTime time.Duration
@@ -169,8 +178,9 @@ func (d *dispute) convictDealer(evidence *protocol.Evidence) {
 }
 
 func (d *dispute) markDisputed() {
-	if !d.isDisputed {
+	if !d.isDisputed && !d.isFinished {
 		d.isDisputed = true
+		d.runner.disputedCount++
 		d.runner.statistics.Disputes++
 	}
 }

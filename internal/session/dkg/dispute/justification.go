@@ -116,7 +116,7 @@ func (d *dispute) requestJustification(dealer protocol.Index, recipients protoco
 func (d *dispute) sendJustificationRequest(dealer protocol.Index, recipients protocol.IndexSet) {
 	operator := d.session.GetDealer(dealer).SigningKey
 	update := d.newUpdate(operator, false)
-	update.Recipients = recipients
+	update.Recipients, d.dealers[dealer-1].mayOmitSignature = recipients, update.AllowUnsigned
 	d.markDisputed()
 	d.runner.config.Sender.Send(operator, update)
 }
@@ -182,7 +182,9 @@ func (d *dispute) queueJustification(justification *protocol.Justification) {
 	dealer := justification.Receipt.Dealer
 	state := &d.dealers[dealer-1]
 	if !justification.IsSigned() && d.runner.requiresSignature(d.session.GetDealer(dealer).SigningKey) {
-		d.requestJustification(dealer, state.recipients)
+		if state.mayOmitSignature {
+			d.requestJustification(dealer, state.recipients)
+		}
 		return
 	}
 	state.stage, state.answerTime = stageAnswered, d.runner.config.Loop.Now()

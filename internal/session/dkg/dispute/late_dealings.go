@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -30,9 +31,23 @@ func (d *dispute) releaseLateDealings() {
 // isLateBatchDue keeps the number of batches low, because each costs all members a message and two signatures. A
 // member's dealing precedes its acknowledgement, and no dealer qualifies before t acknowledgements. So the first batch
 // waits for those, and then holds the dealings of all members that the session cannot do without.
+//
+// Dealings that the key does not need get no batch after the proof cutoff, because the record could lack their headers.
+// A runner that saves work gives them no second batch either. The audit of unused dealings covers those.
 func (d *dispute) isLateBatchDue() bool {
+	isOptional := d.hasQuorum && d.held&^(d.served|d.selectLateDealers()) == 0 && !d.lacksDealers()
+	if isOptional && (d.savesWork && d.lateBatchCount > 0 || d.now > d.getProofCutoff()) {
+		return false
+	}
 	if missing, _ := d.findMissing(); missing&^d.unresponsiveDealers == 0 {
 		return true
+	}
+	if d.savesWork && d.hasQuorum && d.lateBatchCount == 0 {
+		dueTime := d.getProofCutoff() - dkg.MinGracePeriod
+		if !isOptional {
+			dueTime = min(dueTime, d.getDealingCutoff())
+		}
+		return d.hasPassed(dueTime)
 	}
 	if cutoff := d.getDealingCutoff(); !d.savesWork && d.held&^(d.served|d.selectArrivedAfter(cutoff)) != 0 &&
 		d.hasPassed(cutoff) {
@@ -40,6 +55,15 @@ func (d *dispute) isLateBatchDue() bool {
 	}
 	interval := d.addSlack(minServeInterval << min(d.lateBatchCount, 4))
 	return !d.isAwaitingQuorum() && d.validationCount == 0 && d.hasPassed(max(d.firstServeTime, d.lastServeTime)+interval)
+}
+
+// lacksDealers reports whether fewer than t of the served dealers have answered in time.
+func (d *dispute) lacksDealers() bool {
+	dueTime := d.getProofCutoff()
+	if d.savesWork {
+		dueTime = d.getDeadline()
+	}
+	return !d.hasEnoughDealers && d.hasPassed(dueTime)
 }
 
 // selectArrivedAfter returns the dealers whose dealings have missed the first round, and arrived after cutoff.

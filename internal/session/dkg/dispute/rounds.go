@@ -23,6 +23,9 @@ const (
 	busySlack = 3
 	// maxIdleSessionCount reacts to late members before the cluster's load does: they make a runner's sessions accumulate.
 	maxIdleSessionCount = 16
+	// maxIdleDisputeCount is the same for disputed sessions. Their speculative work could otherwise keep the cluster busy
+	// at a fraction of its capacity.
+	maxIdleDisputeCount = 3
 	// The interval between retransmissions doubles within these limits.
 	minRetransmitInterval = 600 * time.Millisecond
 	maxRetransmitInterval = 5 * time.Second
@@ -44,7 +47,7 @@ const (
 type disputeClock struct {
 	// isBusy is the cluster's state at startTime.
 	isBusy bool
-	// savesWork is set if the cluster was busy, or the runner had more than maxIdleSessionCount sessions.
+	// savesWork is set if the cluster was busy, or the runner exceeded maxIdleSessionCount or maxIdleDisputeCount.
 	savesWork bool
 	// hasIdleCores lets the runner and its verifier work in several small batches, as their inputs arrive.
 	hasIdleCores         bool
@@ -115,8 +118,8 @@ func (d *dispute) startRounds() {
 	expectedDelay := d.getDelays().acknowledgements.GetUpperBound()
 	d.startTime = d.runner.config.Loop.Now()
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
-	d.savesWork = d.isBusy || len(d.runner.disputes) > maxIdleSessionCount
-	d.hasIdleCores = d.runner.config.HasIdleCores()
+	hasManySessions := len(d.runner.disputes) > maxIdleSessionCount || d.runner.disputedCount > maxIdleDisputeCount
+	d.savesWork, d.hasIdleCores = d.isBusy || hasManySessions, !hasManySessions && d.runner.config.HasIdleCores()
 	d.postponeAbort(d.startTime)
 	d.stallTime = d.startTime + dkg.ClampDuration(4*expectedDelay, minRetransmitInterval, silenceTimeout/2)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)
@@ -166,6 +169,11 @@ func (d *dispute) evaluateRounds() {
 	if d.round == roundJustifying {
 		result = d.qualifyDealers()
 	}
+	if hasEnough := result.expected.Count() >= int(s.Threshold); hasEnough != d.hasEnoughDealers {
+		if d.hasEnoughDealers = hasEnough; !hasEnough {
+			d.nextTime = d.now // The next evaluation may serve late dealings.
+		}
+	}
 	if d.repeatJustifications(result.expected) || d.closeIfDecided(result) {
 		return
 	}
@@ -192,12 +200,9 @@ func (d *dispute) evaluateRounds() {
 
 // isDraftDue reports whether to build the key before the closing. Each further answer outdates a draft, and the
 // verifier finishes one before it starts the next. So an idle runner first waits for the t answers that the honest
-// dealers alone supply, and a busy one builds only one draft.
+// dealers alone supply. One that saves work builds only the final draft, which lists every header that it has served.
 func (d *dispute) isDraftDue(result qualification) bool {
-	if d.isBusy {
-		return !result.isProving && (d.draft == nil || !d.draft.isVerifying)
-	}
-	return !result.isProving || d.proofDeadline != 0
+	return !d.savesWork && (!result.isProving || d.proofDeadline != 0)
 }
 
 // closeIfDecided reports whether it has issued the key, aborted the dispute, or started another evaluation.

@@ -45,6 +45,8 @@ type Runner struct {
 	config    RunnerConfig
 	disputes  map[protocol.SessionID]*dispute
 	responses dkg.ResponseTracker
+	// disputedCount counts the disputes whose isDisputed is set.
+	disputedCount int
 	// signingEndTimes has the dealers that have sent an invalid justification without a signature: see signingDuration.
 	signingEndTimes map[signature.PublicKey]time.Duration
 	// The delays of a burst must not lengthen the timers of the sessions after it.
@@ -205,6 +207,9 @@ func (r *Runner) DropSessions() {
 
 func (r *Runner) finishSession(d *dispute, recorded protocol.IndexSet) {
 	r.statistics.Accusations += d.countAccusations()
+	if d.isDisputed && !d.isFinished {
+		r.disputedCount--
+	}
 	d.isFinished = true
 	d.timer.StopTimer()
 	delete(r.disputes, d.session.SessionID)

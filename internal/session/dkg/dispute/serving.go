@@ -144,6 +144,9 @@ func (d *dispute) hasSentBodies(member protocol.Index) bool {
 
 // broadcastUpdate repeats every request.
 func (d *dispute) broadcastUpdate(offered protocol.IndexSet) {
+	for index := range d.members {
+		d.members[index].discardedCount, d.members[index].isResent = 0, false
+	}
 	for _, operator := range d.session.ListOperators() {
 		d.sendUpdate(operator, offered, true)
 	}
