@@ -163,6 +163,7 @@ Each file records one design decision: the problem, the options with their figur
 | [baseline](baseline.md) | The commit before speed work | |
 | [roofline](roofline.md) | Bounds of a unanimous key | |
 | [where-the-time-goes](where-the-time-goes.md) | Phases, critical paths and limits of the main job on separate machines | |
+| [fleet-limit](fleet-limit.md) | What limits a fleet with two-core replicas | |
 | [earlier-figures](earlier-figures.md) | Published measurements that later designs have outdated | |
 | [speed-steps](speed-steps.md) | Gains on the whole cluster | |
 | [process-overhead](process-overhead.md) | The last 15% of CPU per key | |
