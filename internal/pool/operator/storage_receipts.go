@@ -6,7 +6,7 @@ import (
 )
 
 // sendStorageReceipt syncs the new keys' shares among derivations, for which clients wait, and then tells every
-// replica. It reports whether there is any.
+// replica: through its worker, if the rate is so high that a worker has sent the batch. It reports whether there is any.
 func (n *Node) sendStorageReceipt(derivations []*derivation) bool {
 	receipt := new(message.ShareStorageReceipt)
 	for _, d := range derivations {
@@ -14,10 +14,21 @@ func (n *Node) sendStorageReceipt(derivations []*derivation) bool {
 			receipt.Indices = append(receipt.Indices, d.entry.LedgerIndex)
 		}
 	}
-	if len(receipt.Indices) > 0 {
-		n.syncer.requestSync(func() { n.sendToReplicas(receipt) })
+	if len(receipt.Indices) == 0 {
+		return false
 	}
-	return len(receipt.Indices) > 0
+	usesWorkers := n.stream.usesRelay()
+	n.syncer.requestSync(func() {
+		for index, replica := range n.options.Genesis.Referees {
+			worker, found := message.FindReceiptWorker(n.workers.GetList(index).Workers)
+			if found && usesWorkers && n.isConnected[worker] {
+				n.options.Sender.Send(worker, receipt)
+			} else if n.link.IsConnected(index) {
+				n.options.Sender.Send(replica.Key, receipt)
+			}
+		}
+	})
+	return true
 }
 
 func (n *Node) handleStorageQuery(replica int, query *message.ShareStorageQuery) {

@@ -74,6 +74,8 @@ type Node struct {
 	segments           *segmentrelay.Relay
 	pads               *padDuty
 	auditor            *dealingAuditor
+	// receipts has one entry for each operator whose receipts wait for the next message to the replica.
+	receipts []message.OperatorReceipt
 }
 
 // NewNode returns a worker without links, which admits the operators of the genesis until it has a directory.
@@ -188,6 +190,8 @@ func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.
 		n.segments.HandleAcknowledgement(from, received)
 	case *message.CertifiedOutcomeRequest:
 		n.outcomes.HandleRequest(from, received)
+	case *message.ShareStorageReceipt:
+		n.relayReceipt(from, received)
 	}
 }
 

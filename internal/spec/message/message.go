@@ -86,6 +86,7 @@ var prototypes = map[byte]Message{
 	41:  (*ShareConfirmation)(nil),
 	90:  (*ShareStorageReceipt)(nil),
 	91:  (*ShareStorageQuery)(nil),
+	92:  (*RelayedStorageReceipts)(nil),
 	42:  (*PossessionChallenge)(nil),
 	43:  (*PossessionProof)(nil),
 	44:  (*Replication)(nil),

@@ -1,6 +1,8 @@
 package replicabench
 
 import (
+	"slices"
+
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -22,6 +24,9 @@ type outcomeFilter struct {
 	message.Handler
 	network  message.Sender
 	replicas []protocol.Party
+	workers  [protocol.RefereeCount][]message.ListedWorker
+	// lastIndex is the highest ledger index of a removed outcome.
+	lastIndex uint64
 	// unauditedIndices lists the ledger indices of the removed outcomes above auditedIndex.
 	unauditedIndices []uint64
 	auditedIndex     uint64
@@ -49,21 +54,44 @@ func (f *outcomeFilter) Send(to signature.PublicKey, sent message.Message) {
 
 // HandleMessage implements message.Handler.
 func (f *outcomeFilter) HandleMessage(from signature.PublicKey, received message.Message) {
-	if batch, isBatch := received.(*message.CertifiedOutcomeBatch); isBatch {
-		if batch.Request.StreamID == auditStreamID {
-			return
-		}
-		indices := listClaimIndices(batch)
-		if len(indices) > 0 {
-			for _, replica := range f.replicas {
-				f.network.Send(replica.Key, &message.ShareStorageReceipt{Indices: indices})
+	switch received := received.(type) {
+	case *message.ShareStorageQuery: // The operator would request the removed outcomes again.
+		receipt := new(message.ShareStorageReceipt)
+		for _, key := range received.Keys {
+			if key.Index <= f.lastIndex {
+				receipt.Indices = append(receipt.Indices, key.Index)
 			}
 		}
+		if len(receipt.Indices) > 0 {
+			f.network.Send(from, receipt)
+		}
+		return
+	case *message.WorkerList:
+		f.workers[received.Replica] = received.Workers
+	case *message.CertifiedOutcomeBatch:
+		if received.Request.StreamID == auditStreamID {
+			return
+		}
+		indices := slices.DeleteFunc(listClaimIndices(received), func(index uint64) bool { return index <= f.lastIndex })
+		if len(indices) > 0 {
+			f.lastIndex = indices[len(indices)-1]
+			f.sendReceipts(&message.ShareStorageReceipt{Indices: indices}, !protocol.ContainsParty(f.replicas, from))
+		}
 		f.unauditedIndices = append(f.unauditedIndices, indices...)
-		f.auditBatch(from, batch)
-		batch.Claims, batch.BatchProof = nil, nil
+		f.auditBatch(from, received)
+		received.Claims, received.BatchProof = nil, nil
 	}
 	f.Handler.HandleMessage(from, received)
+}
+
+func (f *outcomeFilter) sendReceipts(receipt *message.ShareStorageReceipt, usesWorkers bool) {
+	for index, replica := range f.replicas {
+		if worker, found := message.FindReceiptWorker(f.workers[index]); found && usesWorkers {
+			f.network.Send(worker, receipt)
+		} else {
+			f.network.Send(replica.Key, receipt)
+		}
+	}
 }
 
 // claimIndex decodes only the first field of a record.OutcomeClaim.

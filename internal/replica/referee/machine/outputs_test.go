@@ -48,7 +48,7 @@ var messageClasses = map[string]string{
 		KeyVerificationRequest MissingPeers ObservationRequest ObservationResponse OwnerRequest OwnerResponse
 		RecoveryNotice RelayedChallenge RelayedProof ReopeningNotice ReplicaReport Replication ReturnReport
 		RootComparison RunnerApprovalRequest RunnerApprovalResponse SegmentProposal TunnelFrame
-		SegmentAssignment SegmentSignature ShareStorageReceipt`,
+		SegmentAssignment SegmentSignature ShareStorageReceipt RelayedStorageReceipts`,
 
 	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice

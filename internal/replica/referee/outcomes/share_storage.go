@@ -82,7 +82,10 @@ func StartStorageTracker(c *Context, settledSize *atomic.Uint64) {
 	machine.HandleEvent(c, t.handleCommit)
 	machine.HandleEvent(c, t.handleRequest)
 	machine.HandleEvent(c, func(event ShareStorageCanceled) { t.cancelRequest(event.Request) })
-	machine.HandleMessage(c, machine.RoleOperator, t.handleMemberReceipt)
+	machine.HandleMessage(c, machine.RoleOperator, func(from machine.Peer, receipt *message.ShareStorageReceipt) {
+		t.handleMemberReceipt(from.Operator.ID, receipt)
+	})
+	machine.HandleWorkerMessage(c, t.handleRelayedReceipts)
 	machine.HandleMessage(c, machine.RoleReplica, t.handlePeerReceipt)
 	machine.HandleMessage(c, machine.RoleReplica, t.handleQuery)
 	machine.HandleStop(c, func() { t.resetKeys(0) })
@@ -143,8 +146,16 @@ func (t *storageTracker) trimKeys() {
 	t.settledSize.Store(t.size)
 }
 
-func (t *storageTracker) handleMemberReceipt(from machine.Peer, receipt *message.ShareStorageReceipt) {
-	id := from.Operator.ID
+func (t *storageTracker) handleRelayedReceipts(_ machine.Peer, relayed *message.RelayedStorageReceipts) {
+	for index := range relayed.Receipts {
+		receipt := &relayed.Receipts[index]
+		if operator := t.GetView().GetRegistry().FindOperatorByKey(receipt.Operator); operator != nil {
+			t.handleMemberReceipt(operator.ID, &receipt.ShareStorageReceipt)
+		}
+	}
+}
+
+func (t *storageTracker) handleMemberReceipt(id protocol.OperatorID, receipt *message.ShareStorageReceipt) {
 	early := slices.DeleteFunc(t.early[id], func(index uint64) bool { return index < t.size })
 	for _, index := range receipt.Indices {
 		if key := t.unstored[index]; key != nil {
