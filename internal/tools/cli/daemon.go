@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +54,9 @@ Each flag except --config overrides a key of the file and has an environment var
 			if count := settings.GetMaxProcs(); count > 0 {
 				runtime.GOMAXPROCS(count)
 			}
+			if !node.Telemetry.Pprof && node.Telemetry.ProfileDirectory == "" {
+				disableHeapProfile()
+			}
 			return upgrade.RunNode(cmd.Context(), settings, cmd.ErrOrStderr(), func(ctx context.Context) error {
 				for {
 					observability, err := telemetry.Start(node, cmd.ErrOrStderr())
@@ -77,3 +81,6 @@ Each flag except --config overrides a key of the file and has an environment var
 	}
 	return cmd
 }
+
+// disableHeapProfile ends the sampling of allocations, which takes 1% of a busy operator's processor time.
+var disableHeapProfile = sync.OnceFunc(func() { runtime.MemProfileRate = 0 })
