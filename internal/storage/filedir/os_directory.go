@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -15,7 +16,8 @@ import (
 // maxOpenFileCount covers the end of a log and one file beside it.
 const maxOpenFileCount = 2
 
-// OSDirectory is the Directory at a path, which the first write creates. A write fails once its file has been deleted.
+// OSDirectory is the Directory at a path, which the first write creates. A synced write fails once its file has been
+// deleted.
 type OSDirectory struct {
 	path string
 	// openFiles holds the files that were written last.
@@ -27,6 +29,7 @@ type OSDirectory struct {
 
 type openFile struct {
 	*os.File
+	name     string
 	identity fs.FileInfo
 }
 
@@ -132,7 +135,7 @@ func (d *OSDirectory) modifyFile(
 	if err := d.acquireLock(); err != nil {
 		return err
 	}
-	file, size, err := d.openForWrite(d.getPath(name), minSize == 0)
+	file, size, err := d.openForWrite(name, minSize == 0, durability)
 	if err != nil {
 		return err
 	}
@@ -148,8 +151,18 @@ func (d *OSDirectory) modifyFile(
 	return err
 }
 
-// openForWrite reuses a descriptor only while path still names its file.
-func (d *OSDirectory) openForWrite(path string, mayCreate bool) (file *os.File, size int64, err error) {
+// openForWrite reuses a descriptor only while name still denotes its file. An unsynced write within a file promises
+// nothing, so it leaves that check to the sync.
+func (d *OSDirectory) openForWrite(
+	name string, mayCreate bool, durability kv.Durability,
+) (file *os.File, size int64, err error) {
+	for _, opened := range d.openFiles {
+		if opened.name == name && !mayCreate && durability == kv.NoSync {
+			size, err = opened.Seek(0, io.SeekEnd)
+			return opened.File, size, err
+		}
+	}
+	path := d.getPath(name)
 	info, err := os.Stat(path)
 	switch {
 	case err == nil:
@@ -168,10 +181,11 @@ func (d *OSDirectory) openForWrite(path string, mayCreate bool) (file *os.File, 
 	if info, err = file.Stat(); err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	if len(d.openFiles) == maxOpenFileCount {
+	hasName := func(opened openFile) bool { return opened.name == name }
+	if len(d.openFiles) == maxOpenFileCount || slices.ContainsFunc(d.openFiles, hasName) {
 		d.Close()
 	}
-	d.openFiles = append(d.openFiles, openFile{file, info})
+	d.openFiles = append(d.openFiles, openFile{file, name, info})
 	return file, info.Size(), nil
 }
 

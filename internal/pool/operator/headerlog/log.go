@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// SyncInterval separates the starts of two syncs. The first entry after such an interval is synced at once.
+	// SyncInterval is the longest time from an entry to the start of its sync, and the shortest between the starts of two
+	// syncs. The first entry after such an interval is synced at once.
 	SyncInterval = 250 * time.Millisecond
 	// deletionDelay is long, because a lost deletion only makes the member compare the headers again.
 	deletionDelay = 5 * time.Second
@@ -44,8 +45,9 @@ type Log struct {
 	// needsCompaction makes the next write start a file. No process appends to the file of an earlier one.
 	needsCompaction bool
 
-	// sequences lists the files in ascending order, and fileSize is the size of the last one.
+	// sequences lists the files in ascending order. fileName and fileSize are those of the last one.
 	sequences []uint64
+	fileName  string
 	fileSize  int64
 	// isWriting stays set after a failure.
 	isWriting                bool
@@ -94,6 +96,9 @@ func (l *Log) HasEntry(context protocol.Digest) bool { return l.frames[context] 
 // PutEntry replaces the entry with the same context.
 func (l *Log) PutEntry(entry *Entry) {
 	l.queueFrame(l.applyEntry(entry))
+	if now := l.loop.Now(); !l.isWriteDue && !l.hasUnsyncedFrame && now < l.nextSyncTime {
+		l.nextSyncTime = now + SyncInterval
+	}
 	l.isWriteDue = true
 	l.startWrite()
 }
@@ -167,7 +172,7 @@ func (l *Log) startWrite() {
 }
 
 func (l *Log) startAppend(durability kv.Durability) {
-	name, offset, data := formatFileName(l.sequences[len(l.sequences)-1]), l.fileSize, l.queued
+	name, offset, data := l.fileName, l.fileSize, l.queued
 	l.fileSize += int64(len(data))
 	l.offloadWrite(durability, func() error { return l.directory.WriteFile(name, offset, data, durability) })
 }
@@ -178,9 +183,10 @@ func (l *Log) startCompaction() {
 	if len(earlier) > 0 {
 		sequence += earlier[len(earlier)-1]
 	}
-	l.sequences, l.fileSize, l.needsCompaction = []uint64{sequence}, int64(len(data)), false
+	name := formatFileName(sequence)
+	l.sequences, l.fileName, l.fileSize, l.needsCompaction = []uint64{sequence}, name, int64(len(data)), false
 	l.offloadWrite(kv.Sync, func() error {
-		err := l.directory.WriteFile(formatFileName(sequence), 0, data, kv.Sync)
+		err := l.directory.WriteFile(name, 0, data, kv.Sync)
 		for index := 0; index < len(earlier) && err == nil; index++ {
 			err = l.directory.RemoveFile(formatFileName(earlier[index]))
 		}

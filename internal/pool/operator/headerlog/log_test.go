@@ -195,3 +195,15 @@ func FuzzIterateEntries(f *testing.F) {
 		}
 	})
 }
+
+func TestSyncStartsOneIntervalAfterTheOldestUnsyncedEntry(t *testing.T) {
+	disk := kvtest.NewMemory()
+	f := openFixture(t, filedirtest.NewDirectory(disk))
+	f.putSession(1, SyncInterval/2)
+	f.putSession(2, SyncInterval*3/4)
+	f.putSession(3, SyncInterval/4)
+	requireSessions(t, disk.CloneDurable(), 1, 2, 3)
+	if f.directory.syncCount != 2 {
+		t.Errorf("the log has made %d syncs, expected 2", f.directory.syncCount)
+	}
+}
