@@ -23,6 +23,8 @@ type Real struct {
 	hasSpanHandler atomic.Bool
 	// idleWorkers holds the queues of the goroutines that wait for offloaded work, the most recently used one last.
 	idleWorkers []chan job
+	// jobCount counts the calls of Offload whose done has not started.
+	jobCount int
 }
 
 // maxIdleWorkerCount bounds the stacks that remain after a burst of offloaded work.
@@ -73,6 +75,9 @@ func exitOnPanic() {
 // GetBusyTime returns the total duration of the finished callbacks. It must be called inside the loop.
 func (r *Real) GetBusyTime() time.Duration { return r.busyTime }
 
+// IsOffloading reports whether offloaded work is outstanding. It must be called inside the loop.
+func (r *Real) IsOffloading() bool { return r.jobCount > 0 }
+
 // Close discards all later callbacks and waits for offloaded work. It must be called from outside the loop.
 func (r *Real) Close() {
 	r.Do(func() {
@@ -95,6 +100,7 @@ func (r *Real) Offload(work, done func()) {
 	} else {
 		jobs = r.startWorker()
 	}
+	r.jobCount++
 	jobs <- job{r.newChildSpan(CauseWork, work), work, done}
 }
 
@@ -119,6 +125,7 @@ func (r *Real) runJob(jobs chan job) (isReused bool) {
 	next.span.TriggerTime = r.readSpanTime()
 	next.work()
 	r.runCallback(next.span, func() {
+		r.jobCount--
 		next.done()
 		if isReused = len(r.idleWorkers) < maxIdleWorkerCount; isReused {
 			r.idleWorkers = append(r.idleWorkers, jobs)

@@ -23,9 +23,12 @@ func TestOffloadedWorkIsConcurrentAndReusesBoundedWorkers(t *testing.T) {
 						started.Wait()
 					}, func() { doneCount++ })
 				}
+				if !loop.IsOffloading() {
+					t.Error("IsOffloading is false before the jobs are done")
+				}
 			})
 			synctest.Wait()
-			if doneCount != burst.jobCount || len(loop.idleWorkers) != burst.idleCount {
+			if loop.IsOffloading() || doneCount != burst.jobCount || len(loop.idleWorkers) != burst.idleCount {
 				t.Fatalf("%d of %d jobs are done, and %d workers are idle, expected %d", doneCount, burst.jobCount,
 					len(loop.idleWorkers), burst.idleCount)
 			}

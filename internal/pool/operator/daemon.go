@@ -108,6 +108,7 @@ func RunWithMiddleware(
 	debug.FreeOSMemory() // The genesis of a large pool leaves megabytes of garbage.
 	unmapStartupPages()
 	tuneGarbageCollector()
-	process.Run(ctx, node)
+	process.Run(ctx, &monitorTuner{Handler: node, loop: process.Loop, isOffloading: process.Loop.IsOffloading,
+		measureLoad: new(cpuload.OtherProcessMeter).MeasureLoad, slack: newTimerSlack()})
 	return <-served
 }

@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +33,23 @@ func unmapStartupPages() {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
 		}
 	}
+}
+
+// processTimerSlack implements timerSlack. A failure, as in every program with cgo, only costs processor time.
+type processTimerSlack struct {
+	// original is in nanoseconds. The kernel's own default for a thread is the slack of the thread that has created it.
+	original uintptr
+}
+
+func newTimerSlack() timerSlack {
+	original, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return processTimerSlack{uintptr(original)}
+}
+
+func (s processTimerSlack) setAllThreads(slack time.Duration) {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, cmp.Or(uintptr(slack), s.original), 0)
+}
+
+func (s processTimerSlack) restoreCurrentThread() {
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, s.original, 0)
 }

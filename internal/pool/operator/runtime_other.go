@@ -2,4 +2,13 @@
 
 package operator
 
+import "time"
+
 func unmapStartupPages() {}
+
+type constantTimerSlack struct{}
+
+func newTimerSlack() timerSlack { return constantTimerSlack{} }
+
+func (constantTimerSlack) setAllThreads(time.Duration) {}
+func (constantTimerSlack) restoreCurrentThread()       {}
