@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/bip32"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // RequestContent says what a SignatureRequest asks for. PSBT replaces Message, Digest and the options of those.
@@ -66,13 +68,31 @@ func (c *Client) CreateSignatureRequest(
 	if r.file.Salt, err = c.deriveRequestSalt(ctx, &r.file); err != nil {
 		return nil, err
 	}
+	status, err := c.updateApprovers(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	// Approvers with release 0.5.0 cannot read this field, so only the requests that need it have it.
+	if status.GetNeedsPolicyEpoch() && len(r.file.Approvers) > 0 {
+		if r.file.CredentialChain, err = c.encodeChain(status); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := r.getAnyPlan(); err != nil {
 		return nil, err
 	}
-	if _, err := c.updateApprovers(ctx, r); err != nil {
+	return r, nil
+}
+
+// encodeChain returns the active credential chain in status.
+func (c *Client) encodeChain(status *SpendingKeyStatus) (Hex, error) {
+	recoveryKey, _ := hex.DecodeString(status.GetRecoveryKey()) // selectChain refuses a malformed one.
+	trusted, err := c.selectChain(status, recoveryKey)
+	if err != nil {
 		return nil, err
 	}
-	return r, nil
+	chain, err := c.verifyHighestLink(status, trusted)
+	return wire.Encode(&chain), err
 }
 
 // deriveRequestSalt depends only on the tenant and the content, so that a request which is created again repeats the
@@ -82,8 +102,8 @@ func (c *Client) deriveRequestSalt(ctx context.Context, f *requestFile) (protoco
 	return c.deriveMessageSalt(ctx, protocol.RequestID(digest[:]))
 }
 
-// updateApprovers returns the tenant's current policy, or nil, and lists its keys in r.
-func (c *Client) updateApprovers(ctx context.Context, r *SignatureRequest) (*protocol.ApprovalPolicy, error) {
+// updateApprovers returns the tenant's current status, and lists its approvers in r.
+func (c *Client) updateApprovers(ctx context.Context, r *SignatureRequest) (*SpendingKeyStatus, error) {
 	status, err := c.readSpendingKey(ctx)
 	if err != nil {
 		return nil, err
@@ -93,12 +113,10 @@ func (c *Client) updateApprovers(ctx context.Context, r *SignatureRequest) (*pro
 		return nil, newVerificationError("the spending key's status: %w", err)
 	}
 	r.file.Approvers = []Hex{}
-	if policy != nil {
-		for _, key := range slices.Concat(policy.Approvers, policy.RequiredApprovers) {
-			r.file.Approvers = append(r.file.Approvers, Hex(key))
-		}
+	for _, key := range policy.ListKeys() {
+		r.file.Approvers = append(r.file.Approvers, Hex(key))
 	}
-	return policy, nil
+	return status, nil
 }
 
 func (content *RequestContent) checkScheme(key *Key) error {
@@ -162,7 +180,8 @@ type SignedRequest struct {
 
 // SubmitSignatureRequest is Sign, SignDigest or SignPSBT for an approved request. It fails with ErrConflict, before
 // any record, unless the approvals satisfy the tenant's current policy. It ignores options.MaxFee, because the
-// approvers have seen the fee. After any failure, the request can be submitted again until it expires.
+// approvers have seen the fee. With approvers, the default of options.RequestID derives from the request, so a repeated
+// call adds no record. Five minutes after its first record, the request needs new approvals.
 func (c *Client) SubmitSignatureRequest(
 	ctx context.Context, r *SignatureRequest, credential crypto.Signer, options PSBTOptions,
 ) (*SignedRequest, error) {
@@ -177,12 +196,15 @@ func (c *Client) SubmitSignatureRequest(
 	if err != nil {
 		return nil, err
 	}
-	policy, err := c.updateApprovers(ctx, r)
+	status, err := c.updateApprovers(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	if err := attachApprovals(plan, policy, r.listSignatures()); err != nil {
+	if err := attachApprovals(plan, status, r.listSignatures()); err != nil {
 		return nil, err
+	}
+	if len(options.RequestID) == 0 && status.GetApprovalPolicy() != nil {
+		requestID = protocol.RequestID(new(protocol.ComputeDigest("request-id", plan.digest[:]))[:])
 	}
 	signed := new(SignedRequest)
 	if plan.psbt == nil {
@@ -199,10 +221,10 @@ func (c *Client) SubmitSignatureRequest(
 	return signed, nil
 }
 
-// attachApprovals gives each job those of signatures whose keys are approvers of policy, which may be nil.
-func attachApprovals(
-	plan *requestPlan, policy *protocol.ApprovalPolicy, signatures []protocol.SpendingSignature,
-) error {
+// attachApprovals gives each job those of signatures whose keys are approvers in status.
+func attachApprovals(plan *requestPlan, status *SpendingKeyStatus, signatures []protocol.SpendingSignature) error {
+	link := convertHighestLink(status)
+	policy := link.Policy
 	if policy == nil {
 		for _, job := range plan.jobs {
 			job.approvals = nil
@@ -222,6 +244,14 @@ func attachApprovals(
 	for _, job := range plan.jobs {
 		job.approvals.Signatures = signatures
 	}
+	approvals := plan.jobs[0].approvals
+	if approvals.PolicyEpoch == 0 && status.GetNeedsPolicyEpoch() {
+		return newConflictError("the request names no policy epoch, and an approver was added again or a disaster " +
+			"recovery has restored the approvers, which voids its approvals; create a new request")
+	}
+	if err := approvals.CheckApprovers(&link); err != nil {
+		return newConflictError("%v", err)
+	}
 	return nil
 }
 
@@ -229,7 +259,7 @@ func convertApprovals(approvals *protocol.SpendingApprovals) *keyforgev1.Approva
 	if approvals == nil {
 		return nil
 	}
-	converted := &keyforgev1.Approvals{ExpiryMs: approvals.Expiry}
+	converted := &keyforgev1.Approvals{ExpiryMs: approvals.Expiry, PolicyEpoch: approvals.PolicyEpoch}
 	for _, sibling := range approvals.Proof {
 		converted.Proof = append(converted.Proof, sibling[:])
 	}

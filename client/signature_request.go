@@ -46,6 +46,9 @@ type requestFile struct {
 	PSBT       string          `json:"psbt,omitempty"`
 	Salt       protocol.Digest `json:"salt"`
 	Expiry     time.Time       `json:"expiry"`
+	// CredentialChain, if set, encodes the link whose policy epoch the approvals name. The recovery key's signature keeps
+	// the author from naming a future epoch, in which a removed approver may have returned.
+	CredentialChain Hex `json:"credential_chain,omitempty"`
 	// Approvers lists the tenant's approvers when a client last read them. No approval covers it, and no holder reads it.
 	Approvers []Hex          `json:"approvers"`
 	Approvals []fileApproval `json:"approvals"`
@@ -155,12 +158,26 @@ func (r *SignatureRequest) buildPlan(network string) (*requestPlan, error) {
 		job.setSalt(deriveInputDigest("input-salt", f.Salt[:], offset))
 		leaves[offset] = job.authorization.ComputeApprovalLeaf()
 	}
-	root, proofs := protocol.BuildApprovalTree(leaves)
-	for offset, job := range plan.jobs {
-		job.approvals = &protocol.SpendingApprovals{Expiry: r.getExpiry(), Proof: proofs[offset]}
+	chain, err := f.decodeChain()
+	if err != nil {
+		return nil, newArgumentError(fmt.Errorf("invalid request: credential_chain: %w", err))
 	}
-	plan.digest = protocol.ComputeApproverDigest(f.ClusterID, root, r.getExpiry())
+	_, proofs := protocol.BuildApprovalTree(leaves)
+	for offset, job := range plan.jobs {
+		job.approvals = &protocol.SpendingApprovals{Expiry: r.getExpiry(), Proof: proofs[offset],
+			PolicyEpoch: uint32(new(chain.GetHighestLink()).GetPolicyEpoch())}
+	}
+	first := plan.jobs[0]
+	plan.digest = first.approvals.ComputeDigest(f.ClusterID, chain.Root.RecoveryKey, &first.authorization)
 	return plan, nil
+}
+
+// decodeChain returns the verified CredentialChain, or the zero chain.
+func (f *requestFile) decodeChain() (chain protocol.CredentialChain, err error) {
+	if len(f.CredentialChain) > 0 {
+		err = wire.Decode(f.CredentialChain, &chain)
+	}
+	return chain, cmp.Or(err, chain.VerifyLink(f.ClusterID))
 }
 
 func (p *requestPlan) addJobs(f *requestFile, network string, isVerified bool) error {
@@ -245,7 +262,7 @@ func (r *SignatureRequest) CheckApprover(publicKey crypto.PublicKey) error {
 }
 
 // Approve adds the approval of an Ed25519 or P-256 key, which signs one 32-byte digest. Call Review first. Until the
-// request expires, the approval allows exactly its signatures, any number of times. Nothing withdraws it.
+// request expires, the approval allows one submission of exactly its signatures. Only the key's removal withdraws it.
 // The key must pass CheckApprover.
 func (r *SignatureRequest) Approve(approver crypto.Signer) error {
 	plan, err := r.getAnyPlan()

@@ -56,7 +56,8 @@ Each file records one design decision: the problem, the options with their figur
 | [spending-credentials](spending-credentials.md) | Who may spend | [credential-chains](credential-chains.md) |
 | [audit-log](audit-log.md) | Listing authorizations, and retries without a second record | |
 | [credential-chains](credential-chains.md) | Pins, and the recovery key | |
-| [approvals](approvals.md) | Approvers that holders count | |
+| [approvals](approvals.md) | Approvers that holders count | [approval-epochs](approval-epochs.md) |
+| [approval-epochs](approval-epochs.md) | Voiding the approvals of a removed approver, without a clock | |
 | [withheld-links](withheld-links.md) | Policy epochs, operators' attestations of a link, and its transfer to later operators | [link-order](link-order.md) |
 | [link-order](link-order.md) | The order of two links whose signers did not know of each other | |
 | [events](events.md) | A tenant's verified stream of events | |

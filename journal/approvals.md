@@ -1,5 +1,7 @@
 # Approvals
 
+> **Superseded in part:** approvals [count once](bugs/approved-request-is-recorded-twice.md), and can [name a policy epoch](approval-epochs.md).
+
 **Problem.** One spending key could empty every vault of a tenant. A second person could only guard that key, through
 an external signer that saw a 32-byte digest.
 

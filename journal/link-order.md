@@ -47,7 +47,7 @@ Each was read for what it does after a later change.
 | | Export, resumption | No change revokes the first. The second names a ledger that includes the latest last resort |
 | Spending key | Authorization, redraw | Checked against the key of the highest link, when it arrives |
 | | Enrollment, cancellation, approval of a certificate | Name the enrollment's sequence |
-| Approver | Approval | Checked against the policy of the highest link, and [against earlier removals](bugs/voided-approval-returns-with-its-approver.md) |
+| Approver | Approval | Checked against the policy of the highest link, and [against earlier removals](approval-epochs.md) |
 | Administrators | Actions | A change of the administrators voids them. Revocations, retirements and versions are permanent, keys and names are not reused, and moves have a time |
 | Certificate | Reopening | [Cancels only a closing that was signed before it](bugs/failed-reopening-cancels-next-closing.md) |
 

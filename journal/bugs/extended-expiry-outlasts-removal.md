@@ -1,25 +1,25 @@
-# A request with an extended expiry outlasts an immediate removal
+# An extended expiry outlasted an approver's removal
 
 ## Found by
 
-A model that reviewed the fixes of credentials and withdrawals.
+A model that reviewed the fixes of approvals.
 
 ## Symptom
 
-A request's author sets its expiry to 24 hours and 2 minutes. An approver approves it, is removed within those 2 minutes, and is added again. The approval still counts.
+A request's author extended its expiry by two minutes, which approvers accept as a difference of clocks. An approver was removed at once, and added again. Its earlier approval counted. Only the API had checked for a removal at all.
 
 ## Cause
 
-The leader [voids requests that expire within 24 hours of a removal](voided-approval-returns-with-its-approver.md), and an approver's machine allows 5 minutes more for its clock.
+The API [inferred an approval's age](voided-approval-returns-with-its-approver.md) from its expiry.
 
 ## Fix
 
-None, and no attempt was built. A margin of 5 minutes at the leader would close it, but refuse that approver for all new requests in the 5 minutes after the removal, which the existing test forbids. The exact fix is that approvers sign the policy epoch, which changes the formats. Use of the approval also takes the new spending key.
+An approver that was removed once must [name the current policy epoch](../approval-epochs.md), and holders enforce that.
 
 ## Test
 
-`TestKnownIssueExtendedExpiryOutlastsAnImmediateRemoval` in `internal/replica/apiserver` is expected to fail.
+`TestExtendedExpiryDoesNotOutlastAnImmediateRemoval` in `internal/replica/apiserver`, and `TestHoldersCountNoApprovalFromBeforeItsApproversRemoval` in `internal/replica/referee/signingservice`.
 
 ## Cost
 
-None.
+Adding an approver again voids the tenant's open requests, and later ones need approvers with this release.

@@ -23,11 +23,11 @@ These are arguments. No attempt was built.
 2. The host has nothing that depends on the real link 0. A signature of it by the recovery key would help, but the first enrollment takes only the public key, and replicas could present any existing chain as unsigned. The runbook's last check supplies the missing fact: a vault's public key from the tenant's records.
 3. A holder that keeps the lost pin for reshares [freezes the key](lost-pin-freezes-recorded-key.md) if the tenant enrolls other keys. One that keeps it only for signatures gains nothing: three replicas reshare the key first, under a pin of their own. The way out is a statement by the lost chain's recovery key that releases the pin. It needs a new signed format that every reshare carries, and a tenant that has lost that key would lose its vaults.
 4. Such a tenant's only credential is the certificate, so owner and thief can sign the same things. The delay is all that separates them, and neither [an outage](delay-ends-during-outage.md) nor [a leader](leader-omits-cancellation.md) defeats its cancellation any more.
-5. A second signature of the same message gives nothing that a copy of the first does not. Recording each approval once [was rejected](../approvals.md#what-an-approver-signs), because five minutes of outage after `submit` would void it.
+5. This one [is fixed](approved-request-is-recorded-twice.md).
 6. The coordinator could have completed the request before the revocation and kept the result, and nobody can tell the two cases apart.
 7. It follows from additive child keys and a digest that does not cover the public key. BIP 32 and the chains' signature rules fix both.
 8. This one can be fixed, by encrypting by default. That changes what a restore needs, and was not attempted.
 
 ## Test
 
-`TestEmptiedDisksLoseAnAttestedLinkWhileItIsWithheld` and `TestResetForgetsThePinOfALostReshare` show 1 and 3. `TestKnownIssueHostAcceptsAFalseLinkZero` and `TestKnownIssueApprovedRequestIsRecordedTwice` in `internal/replica/apiserver` are expected failures for 2 and 5.
+`TestEmptiedDisksLoseAnAttestedLinkWhileItIsWithheld` and `TestResetForgetsThePinOfALostReshare` show 1 and 3. `TestKnownIssueHostAcceptsAFalseLinkZero` in `internal/replica/apiserver` is an expected failure for 2.

@@ -14,12 +14,12 @@ For a day, [an approver that returns](voided-approval-returns-with-its-approver.
 
 ## Fix
 
-None. The refusal is intended, and there was no time to port the checker and have that reviewed. The changelog names the restriction, since it affects every client with short lifetimes.
+Approvals can [name a policy epoch](../approval-epochs.md), and then need no minimum lifetime. The checker's client does so when the status asks for it, as the SDK does, and its parser reads the new record kind. Its lifetimes and checks are unchanged.
 
 ## Test
 
-None. The checker needs a real cluster.
+`TestRemovalVoidsAnApprovalEvenIfItsApproverReturns` in `internal/replica/apiserver` now uses requests of five minutes. Seed 90417 passes.
 
 ## Cost
 
-Seeds that add an approver again or return a link fail, and do not check that tenant's later signatures through the API.
+A client of the API must name the epoch for an approver that was removed once.

@@ -276,7 +276,7 @@ func (x *ApprovalPolicy) GetRequiredApprovers() []string {
 	return nil
 }
 
-// Approvals satisfies an ApprovalPolicy for one authorization.
+// Approvals satisfies an ApprovalPolicy for one authorization. The ledger accepts it for one request ID.
 type Approvals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Milliseconds since the Unix epoch: from the authorization's expiry to 24 hours later.
@@ -284,7 +284,10 @@ type Approvals struct {
 	// At most 12 siblings, from the authorization's leaf to the root that the approvers signed. Empty for one leaf.
 	Proof [][]byte `protobuf:"bytes,2,rep,name=proof,proto3" json:"proof,omitempty"`
 	// Of the approval digest, by distinct approvers.
-	Signatures    []*SpendingSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*SpendingSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The upper 32 bits of GetSpendingKeyResponse.link_sequence, which the approvers then sign too. The approvals are void
+	// after the next change of approvers. 0 names no epoch, which is refused for an approver that was ever removed.
+	PolicyEpoch   uint32 `protobuf:"varint,4,opt,name=policy_epoch,json=policyEpoch,proto3" json:"policy_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +341,13 @@ func (x *Approvals) GetSignatures() []*SpendingSignature {
 		return x.Signatures
 	}
 	return nil
+}
+
+func (x *Approvals) GetPolicyEpoch() uint32 {
+	if x != nil {
+		return x.PolicyEpoch
+	}
+	return 0
 }
 
 type SignRequest struct {
@@ -734,8 +744,11 @@ type GetSpendingKeyResponse struct {
 	NextPolicyEpoch uint32 `protobuf:"varint,20,opt,name=next_policy_epoch,json=nextPolicyEpoch,proto3" json:"next_policy_epoch,omitempty"`
 	// A disaster recovery suspends the tenant's signatures until AcceptLoss.
 	AwaitsLossAcceptance bool `protobuf:"varint,21,opt,name=awaits_loss_acceptance,json=awaitsLossAcceptance,proto3" json:"awaits_loss_acceptance,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Approvals should have a policy_epoch, because a current approver was removed once, or may have been by a link
+	// that a disaster recovery has lost.
+	NeedsPolicyEpoch bool `protobuf:"varint,22,opt,name=needs_policy_epoch,json=needsPolicyEpoch,proto3" json:"needs_policy_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -911,6 +924,13 @@ func (x *GetSpendingKeyResponse) GetNextPolicyEpoch() uint32 {
 func (x *GetSpendingKeyResponse) GetAwaitsLossAcceptance() bool {
 	if x != nil {
 		return x.AwaitsLossAcceptance
+	}
+	return false
+}
+
+func (x *GetSpendingKeyResponse) GetNeedsPolicyEpoch() bool {
+	if x != nil {
+		return x.NeedsPolicyEpoch
 	}
 	return false
 }
@@ -1465,13 +1485,14 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x0eApprovalPolicy\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\rR\x06quorum\x12\x1c\n" +
 	"\tapprovers\x18\x02 \x03(\tR\tapprovers\x12-\n" +
-	"\x12required_approvers\x18\x03 \x03(\tR\x11requiredApprovers\"~\n" +
+	"\x12required_approvers\x18\x03 \x03(\tR\x11requiredApprovers\"\xa1\x01\n" +
 	"\tApprovals\x12\x1b\n" +
 	"\texpiry_ms\x18\x01 \x01(\x04R\bexpiryMs\x12\x14\n" +
 	"\x05proof\x18\x02 \x03(\fR\x05proof\x12>\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x1e.keyforge.v1.SpendingSignatureR\n" +
-	"signatures\"\xa8\x02\n" +
+	"signatures\x12!\n" +
+	"\fpolicy_epoch\x18\x04 \x01(\rR\vpolicyEpoch\"\xa8\x02\n" +
 	"\vSignRequest\x12@\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x1a.keyforge.v1.AuthorizationR\rauthorization\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1497,7 +1518,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
 	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\x12-\n" +
-	"\x12accept_uncertified\x18\x03 \x01(\bR\x11acceptUncertified\"\x8b\a\n" +
+	"\x12accept_uncertified\x18\x03 \x01(\bR\x11acceptUncertified\"\xb9\a\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1523,7 +1544,8 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x10enrollment_token\x18\x12 \x01(\tR\x0fenrollmentToken\x12D\n" +
 	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\x12*\n" +
 	"\x11next_policy_epoch\x18\x14 \x01(\rR\x0fnextPolicyEpoch\x124\n" +
-	"\x16awaits_loss_acceptance\x18\x15 \x01(\bR\x14awaitsLossAcceptance\"\xc2\x02\n" +
+	"\x16awaits_loss_acceptance\x18\x15 \x01(\bR\x14awaitsLossAcceptance\x12,\n" +
+	"\x12needs_policy_epoch\x18\x16 \x01(\bR\x10needsPolicyEpoch\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +

@@ -17,11 +17,16 @@ func (n *Node) readLink(rootDigest protocol.Digest) (protocol.ChainLink, error) 
 	return link, err
 }
 
+func (n *Node) wasApproverRemoved(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error) {
+	isRemoved, err := n.shares.WasApproverRemoved(rootDigest, key)
+	if err != nil {
+		n.stopOnError(err)
+	}
+	return isRemoved, err
+}
+
 func (n *Node) storeLink(rootDigest protocol.Digest, link *protocol.ChainLink) error {
-	isStored := n.updateShares(func(t *sharestore.Transaction) error {
-		t.PutLink(rootDigest, link)
-		return nil
-	})
+	isStored := n.updateShares(func(t *sharestore.Transaction) error { return t.PutLink(rootDigest, link) })
 	if isStored {
 		n.syncer.syncNow()
 	}

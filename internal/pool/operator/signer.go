@@ -12,7 +12,8 @@ func (n *Node) newSpendingPolicy() signing.Policy {
 	return signing.Policy{Authority: n.options.Authority, WallClock: n.options.WallClock,
 		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) },
 		ReadObservedDelayStart: n.readObservedDelayStart, ReadLink: n.readLink, StoreLink: n.storeLink,
-		ReadUnverifiedLink: n.readUnverifiedLink, LastResort: &n.recoveries.lastResort}
+		ReadUnverifiedLink: n.readUnverifiedLink, WasApproverRemoved: n.wasApproverRemoved,
+		LastResort: &n.recoveries.lastResort}
 }
 
 func (n *Node) newSigner() *signing.Signer {

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"cmp"
-	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -22,7 +21,7 @@ func parseApprovals(source *keyforgev1.Approvals) (_ *protocol.SpendingApprovals
 			"most %d and %d", proofLength, signatureCount, protocol.MaxApprovalProofLength, protocol.MaxApproverCount)
 	}
 	approvals := &protocol.SpendingApprovals{Expiry: source.GetExpiryMs(), Proof: make([]protocol.Digest, proofLength),
-		Signatures: make([]protocol.SpendingSignature, signatureCount)}
+		Signatures: make([]protocol.SpendingSignature, signatureCount), PolicyEpoch: source.GetPolicyEpoch()}
 	for index, sibling := range source.GetProof() {
 		err = cmp.Or(err, copyFixedField(approvals.Proof[index][:], sibling, "an element of approvals.proof"))
 	}
@@ -32,39 +31,21 @@ func parseApprovals(source *keyforgev1.Approvals) (_ *protocol.SpendingApprovals
 	return approvals, err
 }
 
-// checkVoidApprovals refuses a request that needs an approval from before the removal of its approver, who has been
-// added again. An approval has no date, but a request that expires early enough may have existed at the removal.
+// checkVoidApprovals spares request a record if holders would refuse it for a removed approver.
 func (s *server) checkVoidApprovals(request *record.SpendingRequest) error {
 	if request.Approvals == nil {
 		return nil
 	}
-	view := s.Backend.GetView()
-	var remaining []protocol.SpendingSignature
-	var refused error
-	for _, signed := range request.Approvals.Signatures {
-		removalTime, err := s.recentLinks.readRemovalTime(view, request.Tenant, signed.Key)
-		if err != nil {
-			return err
-		}
-		if request.Approvals.Expiry > uint64(removalTime.ToTime().Add(protocol.MaxApprovalLifetime).UnixMilli()) ||
-			time.Until(removalTime.ToTime()) > maxLinkClockLead {
-			remaining = append(remaining, signed)
-		} else {
-			refused = refusal.New(refusal.Rejected, "approver %x was removed, or restored after a disaster recovery, at %s, "+
-				"which voids its approval of every request that expires within %v of that; create a new request with the "+
-				"default lifetime", signed.Key, removalTime, protocol.MaxApprovalLifetime)
-		}
-	}
-	if refused == nil {
-		return nil
-	}
-	enrollment, err := view.GetEnrollment(request.Tenant)
-	// The ledger has its own reason to refuse a request whose approvers are not those of the policy.
-	reduced := &record.SpendingRequest{Approvals: &protocol.SpendingApprovals{Signatures: remaining}}
-	if err != nil || enrollment.CheckApprovers(request) != nil || enrollment.CheckApprovers(reduced) == nil {
+	history, err := s.recentLinks.readHistory(s.Backend.GetView(), request.Tenant)
+	if err != nil {
 		return err
 	}
-	return refused
+	if err := request.Approvals.CheckRemovals(func(key protocol.SpendingKey) (bool, error) {
+		return history.restoredApprovers[string(key)], nil
+	}); err != nil {
+		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	return nil
 }
 
 func encodeKeys(keys []wire.Hex) (encoded []string) {

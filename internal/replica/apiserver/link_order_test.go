@@ -5,10 +5,7 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"net/http"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,14 +16,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
-	"github.com/fuller-keyforge/keyforge/internal/replica/referee/signingservice"
 	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // selectVersionNow advances the virtual time to that of the fixture's records first.
@@ -330,114 +324,5 @@ func TestWaitingEnrollmentKeepsTheLinksThatAnotherCommandHasSaved(t *testing.T) 
 			t.Errorf("the state has policy sequence %d and %d links, expected %d and 3", saved.PolicySequence,
 				len(saved.SignedLinks), expected)
 		}
-	})
-}
-
-// SignMessage reports errAdmitted instead of checking the request.
-func (*virtualReplica) SignMessage(context.Context, *signingservice.SignRequest) (signingservice.Signature, error) {
-	return signingservice.Signature{}, errAdmitted
-}
-
-var errAdmitted = refusal.New(refusal.Rejected, "the request has reached the ledger")
-
-func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.selectVersionNow(protocol.LatestVersion)
-		host := s.connectClient(t, "alice", s.endpoints...)
-		enrollApprovers := func(keyName string, policy client.ApprovalPolicy) {
-			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey(keyName), policy,
-				ledgertest.GetRecoveryKey("alice")))
-			time.Sleep(time.Second)
-		}
-		createRequest := func(approvers ...string) *client.SignatureRequest {
-			request := protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
-				client.RequestContent{Message: []byte("payment")}))
-			for _, approver := range approvers {
-				requireSuccess(t, request.Approve(deriveSigner(approver+" approver")))
-			}
-			return request
-		}
-		requireResult := func(request *client.SignatureRequest, expectedText string) {
-			t.Helper()
-			requireError(t, selectError(host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"),
-				client.PSBTOptions{})), client.ErrConflict, expectedText)
-		}
-		enrollApprovers("spending", threeApprovers)
-		s.issueTenantKey("alice", "vault")
-		voided, sufficient := createRequest("first", "third"), createRequest("first", "second", "third")
-		enrollApprovers("next", twoApprovers)
-		enrollApprovers("next", threeApprovers)
-		requireResult(voided, "voids its approval")
-		requireResult(sufficient, errAdmitted.Error())
-		approvedAgain := createRequest("first", "third")
-		requireResult(approvedAgain, errAdmitted.Error())
-		// After a last resort, operators return only the highest link, and not a removal before it.
-		returned := *s.getChain().Latest
-		returned.Sequence = returned.ComputeNextEpochSequence(time.Now())
-		s.fixture.CommitCommand(s.newLinkCommand(s.signLink(returned)))
-		time.Sleep(time.Second)
-		requireResult(approvedAgain, "voids its approval")
-		requireResult(createRequest("first", "third"), errAdmitted.Error())
-	})
-}
-
-// The ledger lacks the link that added the third approver, and the returned link has removed it.
-func TestReturnedLinkVoidsTheApprovalOfAnUnlistedApprover(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.selectVersionNow(protocol.LatestVersion)
-		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
-		restored := client.ApprovalPolicy{Quorum: 1, Approvers: twoApprovers.Approvers}
-		extended := client.ApprovalPolicy{Quorum: 1, Approvers: threeApprovers.Approvers}
-		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("spending"), restored, recoveryKey))
-		s.issueTenantKey("alice", "vault")
-		createRequest := func() *client.SignatureRequest {
-			return protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
-				client.RequestContent{Message: []byte("payment")}))
-		}
-		requireResult := func(request *client.SignatureRequest, expectedText string) {
-			t.Helper()
-			requireSuccess(t, request.Approve(deriveSigner("third approver")))
-			requireError(t, selectError(host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"),
-				client.PSBTOptions{})), client.ErrConflict, expectedText)
-		}
-		// The request file lists the third approver, as one that was created under the lost link does.
-		encodeApprover := func(name string) []byte { return fmt.Appendf(nil, "%x", ledgertest.EncodeKey(deriveSigner(name))) }
-		voided := protocoltest.Require(client.ParseSignatureRequest(bytes.ReplaceAll(createRequest().Encode(),
-			encodeApprover("second approver"), encodeApprover("third approver"))))
-		time.Sleep(time.Minute)
-		s.fixture.CommitCommand(s.newLinkCommand(s.prepareLink(t, "returned", &restored)))
-		time.Sleep(time.Minute)
-		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), extended, recoveryKey))
-		requireResult(voided, "voids its approval")
-		requireResult(createRequest(), errAdmitted.Error())
-	})
-}
-
-func TestKnownIssueExtendedExpiryOutlastsAnImmediateRemoval(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.selectVersionNow(protocol.LatestVersion)
-		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
-		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("spending"), threeApprovers, recoveryKey))
-		s.issueTenantKey("alice", "vault")
-		created := protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
-			client.RequestContent{Message: []byte("payment")}))
-		expiry := time.Now().Add(client.MaxRequestLifetime + 2*time.Minute).UTC().Format(time.RFC3339)
-		request := protocoltest.Require(client.ParseSignatureRequest(regexp.MustCompile(`"expiry": ?"[^"]+"`).
-			ReplaceAll(created.Encode(), []byte(`"expiry": "`+expiry+`"`))))
-		for _, approver := range []string{"first approver", "third approver"} {
-			requireSuccess(t, request.Approve(deriveSigner(approver)))
-		}
-		for _, policy := range []client.ApprovalPolicy{twoApprovers, threeApprovers} {
-			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), policy, recoveryKey))
-		}
-		time.Sleep(time.Hour)
-		knownissue.Bug{Name: "extended-expiry-outlasts-removal"}.ExpectFailure(t, func() error {
-			_, err := host.SubmitSignatureRequest(t.Context(), request, deriveSigner("next"), client.PSBTOptions{})
-			if err != nil && strings.Contains(err.Error(), errAdmitted.Error()) {
-				return errors.New("the API counts an approval from before the removal of its approver")
-			}
-			requireError(t, err, client.ErrConflict, "voids its approval")
-			return nil
-		})
 	})
 }

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -23,6 +22,11 @@ type linkHistory struct {
 	// precedesRecovery is set if the tenant has signed no link after the latest lossy recovery. An enrollment does not
 	// count, because it may repeat the root of a lost chain with higher links.
 	precedesRecovery bool
+	// restoredApprovers holds the keys of the highest link's policy that an earlier link has removed. It is read-only.
+	restoredApprovers map[string]bool
+	// mayLackRemovals is set if a link follows a lossy recovery. Operators return only the highest of the lost links,
+	// and remember the approvers that the others have removed.
+	mayLackRemovals bool
 }
 
 // recentLinkIndex reads each retained record once per recovery. It is safe for concurrent use.
@@ -35,22 +39,40 @@ type recentLinkIndex struct {
 	// linkTimes and signedIndices hold the time of each tenant's last link, and the index of the last that it submitted.
 	linkTimes     map[string]record.Timestamp
 	signedIndices map[string]uint64
-	// policies holds the policy of each tenant's last link, and removalTimes the time of each approver's last removal.
-	policies     map[string]*protocol.ApprovalPolicy
-	removalTimes map[tenantApprover]record.Timestamp
-	// returnTimes holds the time of each tenant's last link that an operator has returned.
-	returnTimes map[string]record.Timestamp
+	approvers     map[string]approverHistory
+	// hasLoss is set once a lossy recovery has been read.
+	hasLoss bool
 }
 
-type tenantApprover struct{ tenant, key string }
+// approverHistory describes one tenant's approvers, by their encoded keys.
+type approverHistory struct {
+	policy            *protocol.ApprovalPolicy
+	removed, restored map[string]bool
+	mayLackRemovals   bool
+}
+
+// addPolicy replaces restored instead of modifying it, because readers share it.
+func (h *approverHistory) addPolicy(policy *protocol.ApprovalPolicy) {
+	if h.removed == nil {
+		h.removed = make(map[string]bool)
+	}
+	for _, key := range h.policy.ListRemovedKeys(policy) {
+		h.removed[string(key)] = true
+	}
+	h.policy, h.restored = policy, make(map[string]bool)
+	for _, key := range policy.ListKeys() {
+		if h.removed[string(key)] {
+			h.restored[string(key)] = true
+		}
+	}
+}
 
 // addNewRecords requires the mutex.
 func (x *recentLinkIndex) addNewRecords(view *ledger.View) error {
 	if recovery := view.GetLatestRecovery(); x.linkTimes == nil || x.recovery != recovery {
 		x.recovery, x.nextIndex, x.barrierTime, x.lossTime = recovery, 0, 0, 0
 		x.linkTimes, x.signedIndices = make(map[string]record.Timestamp), make(map[string]uint64)
-		x.policies, x.removalTimes = make(map[string]*protocol.ApprovalPolicy), make(map[tenantApprover]record.Timestamp)
-		x.returnTimes = make(map[string]record.Timestamp)
+		x.approvers, x.hasLoss = make(map[string]approverHistory), false
 	}
 	if x.nextIndex >= view.GetRetentionEndIndex() {
 		return nil
@@ -72,19 +94,9 @@ func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHis
 	err := x.addNewRecords(view)
 	// A link from before protocol version 6 does not say whether an operator returned it.
 	precedesRecovery := view.GetLatestLoss().Index > 0 && x.signedIndices[tenant] < view.GetWitnessBaseSize()
-	return linkHistory{x.linkTimes[tenant], x.barrierTime, x.lossTime, precedesRecovery}, err
-}
-
-// readRemovalTime returns the time of the last link that has removed approver from the policy of tenant, or 0.
-// A returned link counts for every key: operators return only the highest link, and lost ones may have added and
-// removed any approver.
-func (x *recentLinkIndex) readRemovalTime(
-	view *ledger.View, tenant string, approver protocol.SpendingKey,
-) (record.Timestamp, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	err := x.addNewRecords(view)
-	return max(x.removalTimes[tenantApprover{tenant, string(approver)}], x.returnTimes[tenant]), err
+	approvers := x.approvers[tenant]
+	return linkHistory{x.linkTimes[tenant], x.barrierTime, x.lossTime, precedesRecovery, approvers.restored,
+		approvers.mayLackRemovals}, err
 }
 
 func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *record.Record) {
@@ -95,22 +107,17 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 	} else if selection != nil && selection.Version == protocol.Version7 {
 		x.barrierTime = entry.Time
 	}
+	x.hasLoss = x.hasLoss || record.GetLossyRecovery(entry.Body) != nil
 	body, isLink := entry.Body.(*record.ExtendChain)
 	if !isLink {
 		return
 	}
-	tenant, policy := body.Chain.Root.Tenant, body.Chain.GetHighestLink().Policy
-	if previous := x.policies[tenant]; previous != nil {
-		for _, approver := range slices.Concat(previous.Approvers, previous.RequiredApprovers) {
-			if policy == nil || !policy.HasApprover(approver) {
-				x.removalTimes[tenantApprover{tenant, string(approver)}] = entry.Time
-			}
-		}
-	}
-	x.linkTimes[tenant], x.policies[tenant] = entry.Time, policy
-	if body.IsReturned { // Another operator may still return a higher link, so signedIndices is unchanged.
-		x.returnTimes[tenant] = entry.Time
-	} else {
+	tenant := body.Chain.Root.Tenant
+	approvers := x.approvers[tenant]
+	approvers.addPolicy(body.Chain.GetHighestLink().Policy)
+	approvers.mayLackRemovals = x.hasLoss || approvers.mayLackRemovals || body.IsReturned
+	x.linkTimes[tenant], x.approvers[tenant] = entry.Time, approvers
+	if !body.IsReturned { // Another operator may still return a higher link.
 		x.signedIndices[tenant] = index
 	}
 }

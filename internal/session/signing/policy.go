@@ -27,6 +27,8 @@ type Policy struct {
 	ReadUnverifiedLink func(rootDigest protocol.Digest) (protocol.ChainLink, error)
 	// StoreLink stores a verified link durably.
 	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
+	// WasApproverRemoved, if set, reports whether a stored link of a chain has removed key from the approvers.
+	WasApproverRemoved func(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error)
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
 	CheckBranch func() error
 	// LastResort, if set, is the latest recovery with a loss that the holder has stored. Its owner updates it.
@@ -96,11 +98,22 @@ func (p *Policy) VerifyGrant(grant *protocol.Grant, purpose protocol.Purpose) er
 	if grant.Opening != nil {
 		chain := &grant.Opening.Chain
 		if err := cmp.Or(chain.CheckSigner(authorization),
-			chain.VerifyApprovals(p.getClusterID(), authorization, grant.Approvals)); err != nil {
+			chain.VerifyApprovals(p.getClusterID(), authorization, grant.Approvals), p.checkRemovals(grant)); err != nil {
 			return err
 		}
 	}
 	return p.checkRevocation(grant)
+}
+
+// checkRemovals refuses an approval that may precede the removal of its approver. grant must have an opening.
+func (p *Policy) checkRemovals(grant *protocol.Grant) error {
+	if grant.Approvals == nil || p.WasApproverRemoved == nil {
+		return nil
+	}
+	rootDigest := grant.Opening.Chain.Root.ComputeDigest(p.getClusterID())
+	return grant.Approvals.CheckRemovals(func(key protocol.SpendingKey) (bool, error) {
+		return p.WasApproverRemoved(rootDigest, key)
+	})
 }
 
 // checkRevocation holds the checks of VerifyGrant whose result can change.

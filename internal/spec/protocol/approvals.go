@@ -38,7 +38,7 @@ func (p *ApprovalPolicy) Transcode(c *wire.Codec) {
 
 // ValidatePolicy requires distinct valid keys that differ from tenantKeys, and a quorum that they can reach.
 func (p *ApprovalPolicy) ValidatePolicy(tenantKeys ...SpendingKey) error {
-	keys := slices.Concat(p.Approvers, p.RequiredApprovers)
+	keys := p.ListKeys()
 	switch count := len(p.Approvers); {
 	case len(keys) == 0 || len(keys) > MaxApproverCount:
 		return fmt.Errorf("the policy has %d approvers, expected 1 to %d", len(keys), MaxApproverCount)
@@ -66,6 +66,19 @@ func containsKey(keys []SpendingKey, key SpendingKey) bool {
 // HasApprover reports whether key is among Approvers or RequiredApprovers.
 func (p *ApprovalPolicy) HasApprover(key SpendingKey) bool {
 	return containsKey(p.Approvers, key) || containsKey(p.RequiredApprovers, key)
+}
+
+// ListKeys returns Approvers and RequiredApprovers in a new slice. p may be nil.
+func (p *ApprovalPolicy) ListKeys() []SpendingKey {
+	if p == nil {
+		return nil
+	}
+	return slices.Concat(p.Approvers, p.RequiredApprovers)
+}
+
+// ListRemovedKeys returns the keys of p that next lacks. Either may be nil.
+func (p *ApprovalPolicy) ListRemovedKeys(next *ApprovalPolicy) []SpendingKey {
+	return slices.DeleteFunc(p.ListKeys(), func(key SpendingKey) bool { return next != nil && next.HasApprover(key) })
 }
 
 // acceptsEveryQuorumOf reports whether all approvals that satisfy earlier also satisfy p. Either may be nil.
@@ -125,11 +138,14 @@ type SpendingApprovals struct {
 	Expiry uint64
 	// Proof lists the siblings from the authorization's leaf to the root.
 	Proof []Digest
-	// Signatures are those of ComputeApproverDigest.
+	// Signatures are those of ComputeDigest.
 	Signatures []SpendingSignature
+	// PolicyEpoch, unless it is 0, is the only one in which the approvals count. It exists from Version7, and an
+	// approver that was removed and added again needs it.
+	PolicyEpoch uint32
 }
 
-// Transcode implements wire.Value.
+// Transcode implements wire.Value. It omits PolicyEpoch.
 func (a *SpendingApprovals) Transcode(c *wire.Codec) {
 	wire.Uint(c, &a.Expiry)
 	wire.ListFunc(c, &a.Proof, MaxApprovalProofLength, func(digest *Digest, c *wire.Codec) { c.Fixed(digest[:]) })
@@ -137,7 +153,7 @@ func (a *SpendingApprovals) Transcode(c *wire.Codec) {
 }
 
 // ComputeApprovalLeaf covers the purpose, the key, the message and the tweaks. It omits the request ID and the expiry,
-// so that a request whose authorization has expired needs no new approvals.
+// which the spending key chooses later.
 func (a *Authorization) ComputeApprovalLeaf() Digest {
 	return computeValueDigest("approval-leaf",
 		&Authorization{Purpose: a.Purpose, PublicKey: a.PublicKey, MessageDigest: a.MessageDigest, Tweaks: a.Tweaks})
@@ -175,9 +191,47 @@ func ComputeTreeRoot(leaf Digest, proof []Digest) Digest {
 	return root
 }
 
-// ComputeApproverDigest returns what an approver signs.
+// ComputeApproverDigest returns what an approver signs without a policy epoch.
 func ComputeApproverDigest(clusterID ClusterID, root Digest, expiry uint64) Digest {
 	return ComputeDigest("spending-approval", clusterID[:], root[:], encodeInteger(expiry))
+}
+
+// ComputeDigest returns what each approver of authorization signs. recoveryKey is that of the tenant, and names the
+// chain of PolicyEpoch.
+func (a *SpendingApprovals) ComputeDigest(
+	clusterID ClusterID, recoveryKey SpendingKey, authorization *Authorization,
+) Digest {
+	root := ComputeTreeRoot(authorization.ComputeApprovalLeaf(), a.Proof)
+	if a.PolicyEpoch == 0 {
+		return ComputeApproverDigest(clusterID, root, a.Expiry)
+	}
+	return ComputeDigest("epoch-approval", clusterID[:], root[:], encodeInteger(a.Expiry), recoveryKey,
+		encodeInteger(uint64(a.PolicyEpoch)))
+}
+
+// CheckApprovers returns an error unless the approvals suffice under link, which must have a policy. It verifies no
+// signature.
+func (a *SpendingApprovals) CheckApprovers(link *ChainLink) error {
+	if epoch := link.GetPolicyEpoch(); a.PolicyEpoch != 0 && uint64(a.PolicyEpoch) != epoch {
+		return fmt.Errorf("the request is for policy epoch %d, and the current one is %d; a change of approvers voids its "+
+			"approvals, so create a new request", a.PolicyEpoch, epoch)
+	}
+	return link.Policy.CheckQuorum(a.Signatures)
+}
+
+// CheckRemovals refuses an approval without a policy epoch by a key that the tenant has ever removed, since it may
+// precede that removal.
+func (a *SpendingApprovals) CheckRemovals(wasRemoved func(SpendingKey) (bool, error)) error {
+	for index := 0; index < len(a.Signatures) && a.PolicyEpoch == 0; index++ {
+		key := a.Signatures[index].Key
+		if isRemoved, err := wasRemoved(key); err != nil {
+			return err
+		} else if isRemoved {
+			return fmt.Errorf("approver %x was removed once, which voids its approvals without a policy epoch; create a "+
+				"new request with a current client, or set approvals.policy_epoch", key)
+		}
+	}
+	return nil
 }
 
 // VerifyApprovals checks approvals, which may be nil, against the policy of the chain's highest link. It needs no
@@ -199,8 +253,8 @@ func (h *CredentialChain) VerifyApprovals(
 	case approvals.Expiry-authorization.Expiry > uint64(MaxApprovalLifetime.Milliseconds()):
 		return fmt.Errorf("the approvals expire more than %v after the authorization", MaxApprovalLifetime)
 	}
-	root := ComputeTreeRoot(authorization.ComputeApprovalLeaf(), approvals.Proof)
-	digest, err := ComputeApproverDigest(clusterID, root, approvals.Expiry), policy.CheckQuorum(approvals.Signatures)
+	digest := approvals.ComputeDigest(clusterID, h.Root.RecoveryKey, authorization)
+	err := approvals.CheckApprovers(h.Latest)
 	for index := 0; index < len(approvals.Signatures) && err == nil; index++ {
 		if err = approvals.Signatures[index].VerifyDigest(digest); err != nil {
 			err = fmt.Errorf("approval: %w", err)

@@ -30,7 +30,7 @@ func selectVariant(body Body) Body {
 		return chooseBody(len(body.RecoveryKey) > 0, (*chainEnroll)(body), body)
 	case *SpendingRequest:
 		if body.Approvals != nil {
-			return (*approvedRequest)(body)
+			return chooseBody(body.Approvals.PolicyEpoch != 0, (*epochRequest)(body), (*approvedRequest)(body))
 		}
 		return chooseBody(body.Opening != nil, (*openedRequest)(body), body)
 	case *RequestClosing:
@@ -66,6 +66,7 @@ type (
 	chainEnroll     Enroll
 	openedRequest   SpendingRequest
 	approvedRequest SpendingRequest
+	epochRequest    SpendingRequest
 	approvedClosing RequestClosing
 	approvedRedraw  RequestRedraw
 	limitedBackup   Backup
@@ -79,6 +80,7 @@ func (o *ecdsaOpen) getBase() Body       { return (*Open)(o) }
 func (e *chainEnroll) getBase() Body     { return (*Enroll)(e) }
 func (r *openedRequest) getBase() Body   { return (*SpendingRequest)(r) }
 func (r *approvedRequest) getBase() Body { return (*SpendingRequest)(r) }
+func (r *epochRequest) getBase() Body    { return (*SpendingRequest)(r) }
 func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
 func (r *approvedRedraw) getBase() Body  { return (*RequestRedraw)(r) }
 func (b *limitedBackup) getBase() Body   { return (*Backup)(b) }
@@ -122,6 +124,14 @@ func (r *approvedRequest) Transcode(c *wire.Codec) {
 	r.getBase().Transcode(c)
 	wire.Optional(c, &r.Opening)
 	wire.Pointee(c, &r.Approvals)
+}
+
+// Transcode implements wire.Value.
+func (r *epochRequest) Transcode(c *wire.Codec) {
+	(*approvedRequest)(r).Transcode(c)
+	if wire.Uint(c, &r.Approvals.PolicyEpoch); r.Approvals.PolicyEpoch == 0 {
+		c.Fail("the policy epoch of the approvals is 0")
+	}
 }
 
 // Transcode implements wire.Value.

@@ -233,7 +233,8 @@ func newSignatureSubmitCommand() *cobra.Command {
 		Use:   "submit FILE... --spending-key FILE",
 		Short: "Have the holders sign an approved request",
 		Long: `Have the holders sign an approved request, and print what "keyforge sign" would. Several files must be copies
-of one request, whose approvals are joined. After a failure, repeat the command until the request expires.`,
+of one request, whose approvals are joined. After a failure, repeat the command. Five minutes after its first record,
+the request needs new approvals.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	addSpendingKeyFlag(cmd)

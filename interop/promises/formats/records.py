@@ -212,12 +212,14 @@ def decode_request(record: Record, kind: int, decoder: Decoder) -> None:
     record.tweaks = tuple(value for value, _ in tweaks)
     record.request_id, record.expiry = decoder.read_fixed(16).hex(), decoder.read_uint() / 1000
     record.signer = decoder.read_signer()
-    if kind == 56:
+    if kind in (56, 57):
         decoder.read_fixed(1 + 32)  # The flag of the opening, and the pin's salt.
         decode_chain(record, decoder)
         decoder.read_uint()
         decoder.read_list(lambda: decoder.read_fixed(32))
         record.approvers = tuple(decoder.read_list(decoder.read_signer))
+    if kind == 57:
+        decoder.read_uint()  # The policy epoch.
 
 
 def decode_credential_record(record: Record, kind: int, decoder: Decoder) -> None:
@@ -233,7 +235,7 @@ def decode_credential_record(record: Record, kind: int, decoder: Decoder) -> Non
     elif kind == 42:
         record.tenant, record.sequence = decoder.read_text(), decoder.read_uint()
         record.kind = "activate" if decoder.read_uint() else "start_delay"
-    elif kind in (43, 47, 56):
+    elif kind in (43, 47, 56, 57):
         decode_request(record, kind, decoder)
     elif kind in (46, 53):
         record.kind = "replace"

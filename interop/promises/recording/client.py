@@ -27,6 +27,8 @@ DETAIL_FIELDS = (
     "recovery_id",
     "request_id",
     "tenant_salt",
+    "link_sequence",
+    "needs_policy_epoch",
 )
 
 

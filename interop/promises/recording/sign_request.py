@@ -93,7 +93,12 @@ class SignRequest:
         if self.defect == "expired_approval":
             expiry -= 400_000
         leaf = compute_digest("approval-leaf", statement + bytes(16) + b"\0\0\0")
-        digest = compute_digest("spending-approval", cluster_id, leaf, encode_uint(expiry))
+        epoch, fields = self.link.policy_epoch, [cluster_id, leaf, encode_uint(expiry)]
+        digest = (
+            compute_digest("epoch-approval", *fields, self.tenant.recovery_key.public_key, encode_uint(epoch))
+            if epoch
+            else compute_digest("spending-approval", *fields)
+        )
         signatures = [approver.create_signature_field(digest) for approver in approvers]
         replacements = {
             "missing_approval": [],
@@ -101,7 +106,8 @@ class SignRequest:
             "forged_approval": [approvers[-1].create_signature_field(digest[::-1])],
             "foreign_approval": [self.link.signer.create_signature_field(digest)],
         }
-        return {"expiry_ms": expiry, "signatures": signatures[:-1] + replacements.get(self.defect, signatures[-1:])}
+        signatures = signatures[:-1] + replacements.get(self.defect, signatures[-1:])
+        return {"expiry_ms": expiry, "signatures": signatures} | ({"policy_epoch": epoch} if epoch else {})
 
     def build_body(self, cluster_id: bytes, approvers: list[Signer]) -> Json:
         """Return the body of Sign."""

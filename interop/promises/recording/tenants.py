@@ -1,9 +1,9 @@
 """The tenants, and the selection of each request's target."""
 
+import dataclasses
 import random
 import time
 from collections.abc import Callable
-from typing import NamedTuple
 
 from formats.records import NO_POLICY, Policy
 from formats.signatures import Signer
@@ -17,11 +17,13 @@ TENANT_WEIGHTS = {"tenant-1": 10, "tenant-2": 5, "tenant-3": 2, "tenant-4": 1, "
 ENROLLED_TENANTS = "tenant-1", "tenant-2"
 
 
-class Link(NamedTuple):
+@dataclasses.dataclass(frozen=True)
+class Link:
     """A spending key, and the approvals that it needs."""
 
     signer: Signer
     policy: Policy = NO_POLICY
+    policy_epoch: int = dataclasses.field(default=0, compare=False)  # 0 unless the referee asks for it.
 
 
 class Tenant:
@@ -50,7 +52,8 @@ class Tenant:
         if call.credentials:
             self.salt = bytes.fromhex(call.details["tenant_salt"])
             if call.credentials.active_key:
-                self.link = Link(self.signers[call.credentials.active_key], call.credentials.policy)
+                epoch = int(call.details["link_sequence"]) >> 32 if call.details.get("needs_policy_epoch") else 0
+                self.link = Link(self.signers[call.credentials.active_key], call.credentials.policy, epoch)
                 if self.link not in self.links:
                     self.links.append(self.link)
         return call

@@ -26,16 +26,16 @@ func readOptional(reader kv.Reader, key []byte) ([]byte, error) {
 
 // GetLink returns the argument of the last PutLink for rootDigest, or the zero link.
 func (s *Store) GetLink(rootDigest protocol.Digest) (protocol.ChainLink, error) {
-	return s.readLink(prefixLink, rootDigest)
+	return readLink(s.database, prefixLink, rootDigest)
 }
 
 // GetUnverifiedLink returns the argument of the last PutUnverifiedLink for rootDigest, or the zero link.
 func (s *Store) GetUnverifiedLink(rootDigest protocol.Digest) (protocol.ChainLink, error) {
-	return s.readLink(prefixUnverifiedLink, rootDigest)
+	return readLink(s.database, prefixUnverifiedLink, rootDigest)
 }
 
-func (s *Store) readLink(prefix byte, rootDigest protocol.Digest) (link protocol.ChainLink, err error) {
-	encoded, err := readOptional(s.database, buildKey(prefix, rootDigest[:]))
+func readLink(reader kv.Reader, prefix byte, rootDigest protocol.Digest) (link protocol.ChainLink, err error) {
+	encoded, err := readOptional(reader, buildKey(prefix, rootDigest[:]))
 	if encoded != nil {
 		err = wire.Decode(encoded, &link)
 	}
@@ -83,9 +83,25 @@ func (t *Transaction) PutUnverifiedLink(rootDigest protocol.Digest, link *protoc
 	t.batch.Set(buildKey(prefixUnverifiedLink, rootDigest[:]), wire.Encode(link))
 }
 
-// PutLink replaces the highest known link of the credential chain with rootDigest.
-func (t *Transaction) PutLink(rootDigest protocol.Digest, link *protocol.ChainLink) {
+// PutLink replaces the highest known link of the credential chain with rootDigest, and notes the approvers that link
+// removes.
+func (t *Transaction) PutLink(rootDigest protocol.Digest, link *protocol.ChainLink) error {
+	previous, err := readLink(t.batch, prefixLink, rootDigest)
+	for _, key := range previous.Policy.ListRemovedKeys(link.Policy) {
+		t.batch.Set(buildRemovedApproverKey(rootDigest, key), []byte{1})
+	}
 	t.batch.Set(buildKey(prefixLink, rootDigest[:]), wire.Encode(link))
+	return err
+}
+
+func buildRemovedApproverKey(rootDigest protocol.Digest, key protocol.SpendingKey) []byte {
+	return buildKey(prefixRemovedApprover, append(rootDigest[:], key...))
+}
+
+// WasApproverRemoved reports whether any PutLink for rootDigest has removed key from the approvers.
+func (s *Store) WasApproverRemoved(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error) {
+	value, err := readOptional(s.database, buildRemovedApproverKey(rootDigest, key))
+	return value != nil, err
 }
 
 // GetPin returns the pin that governs the share in entry: its own, or else that of a later generation, or zero.

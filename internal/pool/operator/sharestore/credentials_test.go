@@ -13,7 +13,9 @@ func TestHighestLinksMergeVerifiedAndUnverifiedRows(t *testing.T) {
 	store := protocoltest.Require(Open(kvtest.NewMemory(), testOwner))
 	if err := store.Update(func(transaction *Transaction) error {
 		for root, sequence := range map[byte]uint64{1: 10, 2: 21, 3: 30, 5: 50} {
-			transaction.PutLink(protocol.Digest{root}, &protocol.ChainLink{Sequence: sequence})
+			if err := transaction.PutLink(protocol.Digest{root}, &protocol.ChainLink{Sequence: sequence}); err != nil {
+				t.Fatal(err)
+			}
 		}
 		for root, sequence := range map[byte]uint64{2: 20, 3: 31, 4: 40} {
 			transaction.PutUnverifiedLink(protocol.Digest{root}, &protocol.ChainLink{Sequence: sequence})

@@ -113,6 +113,10 @@ type Rules struct {
 	MarksReturnedLinks bool
 	// OrdersLinksByTime rejects a link that fails protocol.ChainLink.CheckTimeOrder.
 	OrdersLinksByTime bool
+	// BindsApprovalsToEpoch accepts protocol.SpendingApprovals.PolicyEpoch.
+	BindsApprovalsToEpoch bool
+	// ConsumesApprovals writes table.UsedApprovals, and rejects a second record with the same approvals.
+	ConsumesApprovals bool
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
 	// record.RotatePool. An operator without an epoch must replace its first one.
 	BindsEpochsToRotation bool
@@ -194,6 +198,8 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			CountsApprovals:       since(protocol.Version6),
 			MarksReturnedLinks:    since(protocol.Version6),
 			OrdersLinksByTime:     since(protocol.Version7),
+			BindsApprovalsToEpoch: since(protocol.Version7),
+			ConsumesApprovals:     since(protocol.Version7),
 			OrdersTiesByExpiry:    since(protocol.Version7),
 			BindsEpochsToRotation: since(protocol.Version6),
 			EncryptsBackups:       since(protocol.Version6),

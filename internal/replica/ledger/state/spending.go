@@ -66,7 +66,7 @@ func (e *Enrollment) CheckApprovers(r *record.SpendingRequest) error {
 		return nil
 	}
 	approvals := cmp.Or(r.Approvals, new(protocol.SpendingApprovals))
-	if err := e.Chain.Latest.Policy.CheckQuorum(approvals.Signatures); err != nil {
+	if err := approvals.CheckApprovers(e.Chain.Latest); err != nil {
 		return newRejection(ErrInvalid, "the tenant's approvers have changed: %v", err)
 	}
 	return nil
@@ -83,6 +83,8 @@ func checkSpendingCredential(view *View, r *record.SpendingRequest, enrollment *
 	case view.Registry.IsSuspended(enrollment):
 		return newRejection(ErrInvalid, "the tenant has a new certificate; use it to enroll spending key %x again",
 			signed.Key)
+	case r.Approvals != nil && r.Approvals.PolicyEpoch != 0 && !view.Rules.BindsApprovalsToEpoch:
+		return newRejection(ErrInvalid, "approvals with a policy epoch need protocol version 7")
 	case r.DelayStart != active.DelayStart:
 		return newRejection(ErrStale, "the enrollment delay starts at %s, expected %s", r.DelayStart, active.DelayStart)
 	}
@@ -140,6 +142,10 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	case isUsed:
 		return nil, newRejection(ErrRequestIDUsed, "%x was used at ledger index %d", authorization.RequestID, usedIndex)
 	}
+	approvalsKey, err := checkUnusedApprovals(view, r, enrollment)
+	if err != nil {
+		return nil, err
+	}
 	isLongestExport, err := outlastsRecordedExport(view, authorization, command.Time)
 	if err != nil {
 		return nil, err
@@ -147,6 +153,9 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	return func(t *transaction) {
 		r.Opening = opening
 		t.insertIndexRow(requestKey, t.index)
+		if approvalsKey != nil {
+			t.insertIndexRow(approvalsKey, t.index)
+		}
 		// A certificate alone replaces only a spending key that is not in use.
 		if view.Rules.CancelsSupersededEnrollments && !enrollment.IsPendingEndorsed {
 			t.cancelEnrollment(enrollment)
@@ -155,6 +164,25 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 			t.insertIndexRow(table.ExportRequests.NewKey(authorization.PublicKey), t.index)
 		}
 	}, nil
+}
+
+// checkUnusedApprovals returns the key of the row that consumes the verified approvals of r, or nil if there is none.
+// The key omits the approvers, so that a surplus approval yields no second record.
+func checkUnusedApprovals(view *View, r *record.SpendingRequest, enrollment *Enrollment) ([]byte, error) {
+	if r.Approvals == nil || !view.Rules.ConsumesApprovals {
+		return nil, nil
+	}
+	signed := r.Approvals.ComputeDigest(view.Genesis.ClusterID, enrollment.Chain.Root.RecoveryKey, &r.Authorization)
+	leaf := r.Authorization.ComputeApprovalLeaf()
+	digest := protocol.ComputeDigest("used-approvals", signed[:], leaf[:])
+	var usedIndex table.IndexRow
+	key := table.UsedApprovals.NewKey(digest[:])
+	isUsed, err := view.Rows.FindRow(key, &usedIndex)
+	if isUsed && err == nil {
+		return nil, newRejection(ErrInvalid, "the approvals were used at ledger index %d; repeat that record's request ID "+
+			"before its authorization expires, or create and approve a new request", usedIndex)
+	}
+	return key, err
 }
 
 // outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch.
@@ -223,8 +251,12 @@ func (v *View) FindRepeatedRequest(command *Command) (uint64, error) {
 	default:
 		return index, nil
 	}
-	return 0, newRejection(ErrInvalid, "request ID %x was used at ledger index %d %s; use a new request ID",
-		first.RequestID, index, reason)
+	advice := "use a new request ID"
+	if r.Approvals != nil && v.Rules.ConsumesApprovals {
+		advice += ", and a new request if that record has used these approvals"
+	}
+	return 0, newRejection(ErrInvalid, "request ID %x was used at ledger index %d %s; %s", first.RequestID, index, reason,
+		advice)
 }
 
 // FindExportRequest returns the ledger index of a key's export request that expires last or, before version 5, of the

@@ -168,6 +168,65 @@ func TestNoHolderJoinsAnECDSASignatureOneApproverShort(t *testing.T) {
 	}
 }
 
+// statePolicy starts a policy epoch in which any one of approvers suffices, and returns that epoch.
+func (f *fixture) statePolicy(approvers ...crypto.Signer) uint32 {
+	extension := ledgertest.NewLink(f.Leader.GetView(), f.Genesis.Tenants[0].Name, credential)
+	link := extension.Chain.Latest
+	link.Sequence, link.Policy = link.ComputeNextEpochSequence(time.Time{}), &protocol.ApprovalPolicy{Quorum: 1}
+	for _, approver := range approvers {
+		link.Policy.Approvers = append(link.Policy.Approvers, ledgertest.EncodeKey(approver))
+	}
+	link.Signature = ledgertest.SignDigest(f.getRecoveryKey(),
+		link.ComputeDigest(extension.Chain.Root.ComputeDigest(f.Genesis.ClusterID))).Value
+	f.submitRecord(extension)
+	f.Loop.Advance(2 * time.Second)
+	return uint32(link.GetPolicyEpoch())
+}
+
+// The requests bypass the API and the ledger. A last resort loses every link, and operators return only the highest.
+func TestHoldersCountNoApprovalFromBeforeItsApproversRemoval(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	backup := f.TakeBackup()
+	requireResult := func(approver crypto.Signer, signedEpoch, claimedEpoch uint32, isExpected bool) {
+		t.Helper()
+		grant := f.newGrant(protocol.PurposeSign, credential, f.getOpening())
+		grant.Approvals = &protocol.SpendingApprovals{Expiry: grant.Authorization.Expiry, PolicyEpoch: signedEpoch}
+		grant.Approvals.Signatures = []protocol.SpendingSignature{*ledgertest.SignDigest(approver,
+			grant.Approvals.ComputeDigest(f.Genesis.ClusterID, grant.Opening.Chain.Root.RecoveryKey, &grant.Authorization))}
+		grant.Approvals.PolicyEpoch = claimedEpoch
+		if actual := f.submitOutsideLedger(f.GetKey(f.Leader, "vault"), grant); actual != isExpected {
+			t.Errorf("the holders sign for an approval of epoch %d under epoch %d: %t, expected %t", signedEpoch,
+				claimedEpoch, actual, isExpected)
+		}
+	}
+	first := f.statePolicy(firstApprover, secondApprover)
+	requireResult(secondApprover, 0, 0, true)
+	requireResult(secondApprover, first, first, true)
+	f.statePolicy(firstApprover)
+	current := f.statePolicy(firstApprover, secondApprover)
+	requireOnlyCurrentApprovals := func() {
+		t.Helper()
+		requireResult(secondApprover, 0, 0, false)
+		requireResult(secondApprover, first, first, false)
+		requireResult(secondApprover, first, current, false)
+		requireResult(secondApprover, 0, current, false)
+		requireResult(secondApprover, current, current, true)
+		requireResult(firstApprover, 0, 0, true)
+	}
+	requireOnlyCurrentApprovals()
+	for id := range f.Leader.GetView().GetRegistry().Operators {
+		f.RestartOperator(protocol.OperatorID(id))
+	}
+	f.Loop.Advance(5 * time.Second)
+	requireOnlyCurrentApprovals()
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.WaitUntil("the link is recorded", 10*time.Second, func() bool {
+		return f.getOpening().Chain.GetHighestLink().Policy != nil
+	})
+	requireOnlyCurrentApprovals()
+}
+
 func TestOperatorsReturnTheApproversThatALastResortHasLost(t *testing.T) {
 	f := startEnrolledCluster(t, refereetest.Options{})
 	backup := f.TakeBackup()

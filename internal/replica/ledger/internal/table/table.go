@@ -14,6 +14,7 @@ type Table byte
 // The tables. Each comment gives the rest of the key, and the value.
 const (
 	LatestPrune         Table = '0' // Ledger index of the last record.Prune.
+	UsedApprovals       Table = '1' // Digest of one signature's approvals: ledger index. From protocol version 7.
 	Actions             Table = 'A' // Action digest: ledger index.
 	Backup              Table = 'B' // The size of the largest recorded backup.
 	BackupClaims        Table = 'C' // Signer: its latest record.Backup, from protocol version 5.
