@@ -183,6 +183,7 @@ Each file records one design decision: the problem, the options with their figur
 | [light-leader](light-leader.md) | The profile and the roofline of a replica whose workers run the sessions | |
 | [replica-profile](replica-profile.md) | A two-core replica on a fleet: packets, and batching the API's writes | |
 | [replica-traffic](replica-traffic.md) | Batching by the rate of sessions, and what workers send in their replica's place | |
+| [record-copies](record-copies.md) | How often a replica sends, writes, decodes and verifies a key record | |
 | [large-pools](large-pools.md) | 3,000 operators | [idle-pool](idle-pool.md) |
 | [idle-pool](idle-pool.md) | Silent links, and periodic work that does not grow with the pool | |
 | [deal-probes](deal-probes.md) | Operators that send heartbeats but cannot deal | |

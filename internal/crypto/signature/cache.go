@@ -2,6 +2,7 @@ package signature
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 )
 
@@ -38,6 +39,29 @@ func VerifyAndCache(key PublicKey, digest [32]byte, s Signature) bool {
 		validSignatures.getSlot(s[:]).Store(&batchEntry{key, digest, s})
 	}
 	return isValid
+}
+
+// SignAndCache is Sign for a signature that the same process will soon verify.
+func (k *PrivateKey) SignAndCache(digest [32]byte) Signature {
+	s := k.Sign(digest)
+	validSignatures.getSlot(s[:]).Store(&batchEntry{k.GetPublicKey(), digest, s})
+	return s
+}
+
+// minCachedBatchSize is the number of signatures by the replicas from which a batch costs less than VerifyFrequent.
+const minCachedBatchSize = 8
+
+// VerifyAndCache has the effect of the function of that name on each signature, and reports no result.
+func (b *Batch) VerifyAndCache() {
+	unknown := Batch{entries: slices.DeleteFunc(slices.Clone(b.entries), func(e batchEntry) bool {
+		return validSignatures.containsInput(e.signature[:], e)
+	})}
+	areAllValid := len(unknown.entries) >= minCachedBatchSize && unknown.Verify()
+	for _, e := range unknown.entries {
+		if areAllValid || VerifyFrequent(e.key, e.digest, e.signature) {
+			validSignatures.getSlot(e.signature[:]).Store(&e)
+		}
+	}
 }
 
 // ProveAndCacheVRF is ProveVRF for a proof that the same process will soon pass to VerifyVRF.

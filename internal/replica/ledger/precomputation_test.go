@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -82,5 +84,68 @@ func TestAnnouncedCommandsHaveTheSameEffects(t *testing.T) {
 				t.Errorf("the rows differ with %d commands per announcement, and runsTasks %t", announcedCount, runsTasks)
 			}
 		}
+	}
+}
+
+func TestRecentIssuesEqualTheStoredOnesAlsoAfterPruning(t *testing.T) {
+	f := newFixtureAtVersion(protocol.Version6)
+	f.AnnouncesCommands = true
+	before := f.GetView()
+	first := f.IssueKey("a", group.Secp256k1).Index
+	f.ReshareKey("a", 3)
+	if f.GetView().FindRecentIssue(first) == nil || before.FindRecentIssue(first) != nil {
+		t.Fatal("the issue is not cached, or an earlier view shows it")
+	}
+	for _, expected := range [][]int{{0, 1, 2, 3}, {0, 3}} {
+		f.requireStoredGenerations(t, "a", expected...)
+		cached, stored := f.GetView(), protocoltest.Require(ledger.Load(f.Store, f.Genesis)).GetView()
+		for index := uint64(1); index < stored.Size; index++ {
+			for _, read := range []func(*ledger.View) (any, error){
+				func(view *ledger.View) (any, error) { return view.GetEntryOrStub(index) },
+				func(view *ledger.View) (any, error) { return view.GetKeyRecord(index) },
+				func(view *ledger.View) (any, error) { return view.ReadSegment(index, 0) },
+			} {
+				actual, _ := read(cached)
+				if expected, _ := read(stored); !reflect.DeepEqual(actual, expected) {
+					t.Errorf("the %T at index %d differs from the stored one", actual, index)
+				}
+			}
+		}
+		f.PruneEntries()
+	}
+}
+
+func TestCheckedDigestCoversOnlyTheSameRecord(t *testing.T) {
+	f := newFixtureAtVersion(protocol.Version6)
+	f.AnnouncesCommands = true
+	session := f.OpenSession("a", group.Ed25519)
+	issue := ledgertest.NewIssueCommand(session, session.IssueUnanimous(), nil)
+	protocoltest.Require(0, f.GetView().CheckCommand(issue))
+	issue.Body.(*record.Issue).Key.OffsetProof[0]++
+	if err := f.SubmitCommand(issue).Rejection; !errors.Is(err, state.ErrInvalid) {
+		t.Fatalf("the changed record has the rejection %v, expected %v", err, state.ErrInvalid)
+	}
+	issue.Body.(*record.Issue).Key.OffsetProof[0]--
+	protocoltest.Require(0, f.GetView().CheckCommand(issue))
+	f.CommitCommand(issue)
+}
+
+func TestPrecomputedProofsEndWithTheirKeys(t *testing.T) {
+	f := newFixtureAtVersion(protocol.Version6)
+	session := f.OpenSession("a", group.Ed25519)
+	issue := ledgertest.NewIssueCommand(session, session.IssueUnanimous(), nil)
+	commands := [][]byte{wire.Encode(issue), wire.Encode(f.NewOpenCommand("b", group.Ed25519))}
+	for _, task := range f.AnnounceCommands(commands) {
+		task()
+	}
+	signer := f.Genesis.Referees[issue.Body.(*record.Issue).Verifications[0].Signer]
+	signer.Key = ledgertest.NewParty("replacement").Key
+	f.CommitAction(ledgertest.NewVRFKeyChange(f.GetView().GetAuthority(), "next-vrf", signer))
+	for index, encoded := range commands {
+		batch := f.Store.NewBatch()
+		if err := protocoltest.Require(f.Apply(batch, encoded)).Rejection; !errors.Is(err, state.ErrInvalid) {
+			t.Errorf("command %d has the rejection %v, expected %v", index, err, state.ErrInvalid)
+		}
+		batch.Close()
 	}
 }

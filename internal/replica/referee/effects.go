@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
@@ -61,11 +62,28 @@ func (n *Node) proposeCommand(proposal machine.Propose) {
 	}
 	if err := cmp.Or(n.checkPendingRecovery(proposal.Command.Body), n.checkUpgrade(proposal.Command.Body)); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
-	} else if err := n.replica.Propose(wire.Encode(proposal.Command), finishProposal); err != nil {
+	} else if err := n.submitCommand(proposal.Command, finishProposal); err != nil {
 		n.options.Loop.Schedule(0, func() { finishProposal(nil, err) })
 	} else if isClientRecord(proposal.Command.Body) && n.isExpediting() {
 		n.replica.FlushProposals()
 	}
+}
+
+// submitCommand omits the record of a key from the messages to the followers that have signed it.
+func (n *Node) submitCommand(command *state.Command, done func(any, error)) error {
+	n.commandBuffer = wire.Append(n.commandBuffer[:0], command)
+	var short replication.Abbreviation
+	if issue, isIssue := command.Body.(*record.Issue); isIssue {
+		short.Command, short.Checksum = state.AbbreviateIssue(command, issue, n.commandBuffer)
+		for _, approval := range issue.Verifications {
+			short.Holders = append(short.Holders, getReplicaID(int(approval.Signer)))
+		}
+	}
+	return n.replica.ProposeAbbreviated(n.commandBuffer, short, done)
+}
+
+func (n *Node) expandCommand(prefix, abbreviated []byte, checksum uint32) []byte {
+	return state.ExpandIssue(prefix, abbreviated, checksum, n.signedRecords.TakeRecord)
 }
 
 func convertReplicationError(err error) error {

@@ -70,7 +70,7 @@ func (n *Node) newContexts(scope *machine.Scope) contexts {
 		spending:      signingservice.NewContext(scope, signingKey),
 		verdicts:      verdicts.NewContext(scope),
 		sessions:      sessions.NewContext(scope, signingKey, n.getVRFKey),
-		dispatch:      dispatch.NewContext(scope, signingKey, n.getVRFKey),
+		dispatch:      dispatch.NewContext(scope, signingKey, n.getVRFKey, &n.signedRecords),
 		witness:       witness.NewContext(scope, signingKey, n.options.Keys.DeriveSegmentSecret(), n.options.Storage.Log),
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/dispatch"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/witness"
@@ -108,6 +109,9 @@ type Node struct {
 	peerSizes  *machine.PeerSizes
 	store      ledgerStore
 	ledger     *ledger.Ledger
+	// commandBuffer is reused for the encoding of each proposal.
+	commandBuffer []byte
+	signedRecords dispatch.SignedRecords
 	// applied holds the accepted commands of the batch that is not committed yet.
 	applied   []state.Result
 	addresses recordedAddresses
@@ -161,7 +165,7 @@ func NewNode(options Options) (*Node, error) {
 		ID: getReplicaID(config.ReplicaIndex), GenesisDigest: genesis.ComputeDigest(), StateMachine: (*replicatedLedger)(n),
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
-		OnAppend: n.precomputeCommands, IsSaturated: n.isSaturatedByDemand,
+		OnAppend: n.precomputeCommands, ExpandCommand: n.expandCommand, IsSaturated: n.isSaturatedByDemand,
 		IsSaturatedByOwnWork: options.IsSaturatedByOwnWork, GetProposalInterval: n.getProposalInterval,
 		Threshold: uint32(genesis.Threshold), FaultLimit: uint32(genesis.CommitteeSize - genesis.Threshold),
 		Send: func(to replication.ReplicaID, payload []byte) {

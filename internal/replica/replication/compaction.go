@@ -6,6 +6,33 @@ import "slices"
 // source keeps its snapshot equally long.
 const logRetentionTicks = 2 * sourceTimeoutTicks
 
+// maxFastSegmentTicks is the time in which 1 MiB a second, or about 70 disputed keys, fill a segment.
+const maxFastSegmentTicks = 80
+
+// logGrowth measures how fast segments fill.
+type logGrowth struct {
+	// segmentIndex is the first index of the newest segment, and startTick is when that was first seen.
+	segmentIndex, startTick uint64
+	// wasFast is set if the segment before it filled within maxFastSegmentTicks.
+	wasFast bool
+}
+
+// isLogGrowingFast reports whether Limits.MinLogBytes would last for about a minute or less. Those entries help no
+// replica with an old disk, and keeping them makes the store write each a second time. See journal/record-copies.md.
+func (n *Node) isLogGrowingFast() bool {
+	g, segments := &n.logGrowth, n.log.segments
+	if len(segments) < 2 {
+		return false
+	}
+	isRecent := n.tickCount-g.startTick <= maxFastSegmentTicks
+	if newest, previous := segments[len(segments)-1], segments[len(segments)-2]; newest.first.Index != g.segmentIndex {
+		isFull := g.segmentIndex != 0 && previous.first.Term == newest.first.Term
+		*g = logGrowth{segmentIndex: newest.first.Index, startTick: n.tickCount, wasFast: isFull && isRecent}
+		return g.wasFast
+	}
+	return g.wasFast && isRecent
+}
+
 // SetSpareDiskSpace reports the free bytes that the log may take beyond its Limits.
 func (n *Node) SetSpareDiskSpace(spareBytes uint64) { n.spareBytes = spareBytes }
 
@@ -23,6 +50,9 @@ func (n *Node) compactLog() {
 		return
 	}
 	limits := n.config.Limits
+	if n.isLogGrowingFast() {
+		limits.MinLogBytes = 0
+	}
 	var indices []uint64
 	activeIndex := n.syncedIndex
 	for _, p := range n.peers {

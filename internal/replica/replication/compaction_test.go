@@ -103,3 +103,31 @@ func TestLogShrinksOnceACopyingReplicaIsDown(t *testing.T) {
 		t.Errorf("the log has %d bytes, expected at most %d", size, 2*c.limits.MaxLogBytes)
 	}
 }
+
+func TestOnlyASlowLogKeepsMinLogBytes(t *testing.T) {
+	t.Parallel()
+	limits := Limits{MinLogBytes: 32 << 10, MaxLogBytes: 1 << 20, ChunkBytes: 1 << 10}
+	c, ids := startCluster(t, 1, limits)
+	stopLoad := c.startLoad()
+	c.clock.Advance(10 * time.Second)
+	for _, id := range ids {
+		if size := c.getReplica(id).node.GetStatus().LogBytes; size >= limits.MinLogBytes*3/4 {
+			t.Errorf("the fast log of replica %d has %d bytes, expected well below %d", id, size, limits.MinLogBytes)
+		}
+	}
+	c.crashReplicas(ids[1])
+	c.clock.Advance(5 * time.Second)
+	c.startReplicas(ids[1])
+	stopLoad()
+	c.waitForConvergence(ids...)
+	if loadCount := c.getReplica(ids[1]).machine.loadCount; loadCount != 1 {
+		t.Errorf("the restarted replica has loaded %d states, expected only its own", loadCount)
+	}
+	for range 60 {
+		c.commitLargeCommands(ids[0], 1, 1000)
+		c.clock.Advance(maxFastSegmentTicks * tickInterval / 2)
+	}
+	if size := c.getReplica(ids[0]).node.GetStatus().LogBytes; size < limits.MinLogBytes {
+		t.Errorf("the slow log has %d bytes, expected at least %d", size, limits.MinLogBytes)
+	}
+}

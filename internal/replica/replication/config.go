@@ -113,6 +113,8 @@ type Config struct {
 	OnLeadershipChange func(Leadership)
 	// OnAppend, if set, receives the commands that enter the local log. They may never commit.
 	OnAppend func(commands [][]byte)
+	// ExpandCommand, if set, returns prefix followed by the command of an Abbreviation, in a new slice, or nil.
+	ExpandCommand func(prefix, abbreviated []byte, checksum uint32) []byte
 	// IsSaturated, if set, reports whether the load takes all processor time, so that any leader would be slow.
 	IsSaturated func() bool
 	// IsSaturatedByOwnWork, if set, reports whether this replica limits the rate, so that larger batches raise it.
@@ -130,7 +132,7 @@ type Config struct {
 
 // Limits bounds the Raft log and the state transfer. A zero field selects its default.
 type Limits struct {
-	// MinLogBytes of applied entries stay in the log even if no replica needs them.
+	// MinLogBytes of applied entries stay in the log even if no replica needs them, unless the log grows fast.
 	// The default is 64 MiB.
 	MinLogBytes uint64
 	// MaxLogBytes of applied entries stay in the log for a replica that is down. One that falls further behind copies

@@ -151,6 +151,8 @@ type raftMessage struct {
 	rejectHint uint64
 	context    []byte
 	entries    []entry
+	// abbreviated lists the entries that hold an Abbreviation.
+	abbreviated []abbreviatedEntry
 }
 
 func (*raftMessage) getKind() messageKind { return kindRaft }
@@ -166,6 +168,7 @@ func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.rejectHint)
 	c.Bytes(&m.context, maxContextSize)
 	wire.List(c, &m.entries, maxListLength)
+	wire.List(c, &m.abbreviated, maxListLength)
 	switch m.getType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgSnap, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp,

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -33,6 +34,8 @@ const (
 type proposal struct {
 	data []byte
 	done func(result any, err error)
+	// abbreviation lists only the holders that have not been sent the entry.
+	abbreviation Abbreviation
 }
 
 // skippedResult is the result of an entry that has failed at a quorum.
@@ -46,10 +49,15 @@ type proposalQueue struct {
 	byteCount      int
 }
 
-// Propose replicates command. Unless it returns an error, it calls done once: with the
+// Propose replicates a copy of command. Unless it returns an error, it calls done once: with the
 // result of Apply, after a quorum has synced the command, or with ErrLeadershipLost or
 // ErrCommandFailed. Commands apply in the order of the calls.
 func (n *Node) Propose(command []byte, done func(result any, err error)) error {
+	return n.ProposeAbbreviated(command, Abbreviation{}, done)
+}
+
+// ProposeAbbreviated is Propose for a command of which some followers hold a part. It owns abbreviation afterwards.
+func (n *Node) ProposeAbbreviated(command []byte, abbreviation Abbreviation, done func(result any, err error)) error {
 	switch {
 	case len(command) > MaxCommandSize:
 		return fmt.Errorf("command has %d bytes, the limit is %d", len(command), MaxCommandSize)
@@ -58,12 +66,12 @@ func (n *Node) Propose(command []byte, done func(result any, err error)) error {
 	case n.proposals.byteCount+len(command) > maxPendingProposalBytes:
 		return ErrOverloaded
 	}
-	n.enqueueProposal(append(append(make([]byte, 0, 1+len(command)), entryCommand), command...), done)
+	n.enqueueProposal(bytes.Join([][]byte{{entryCommand}, command}, nil), abbreviation, done)
 	return nil
 }
 
-func (n *Node) enqueueProposal(data []byte, done func(any, error)) {
-	n.proposals.pending = append(n.proposals.pending, proposal{data, done})
+func (n *Node) enqueueProposal(data []byte, abbreviation Abbreviation, done func(any, error)) {
+	n.proposals.pending = append(n.proposals.pending, proposal{data, done, abbreviation})
 	n.proposals.byteCount += len(data) + entryOverheadBytes
 	if !n.log.queue.busy && n.proposalTimer == nil {
 		n.scheduleAdvance()

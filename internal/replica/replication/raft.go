@@ -94,6 +94,9 @@ func (n *Node) handleRaftMessage(from *peer, m *raftMessage) {
 		n.suspendRaft(&catchUp{target: m.entryID, term: m.term, source: from})
 		return
 	}
+	if m.getType() == raftpb.MsgApp {
+		n.expandEntries(m)
+	}
 	n.callRaft(func() {
 		n.stepRaft(convertToRaftMessage(from.id, n.config.ID, m))
 		if n.phase == phaseRunning {
@@ -217,7 +220,11 @@ func (n *Node) deliverMessages(node *raft.RawNode, messages ...*raftpb.Message) 
 			p.unsentHeartbeat = m
 			continue
 		}
-		n.sendMessage(p, convertFromRaftMessage(m))
+		converted := convertFromRaftMessage(m)
+		if m.GetType() == raftpb.MsgApp {
+			n.abbreviateEntries(p.id, converted)
+		}
+		n.sendMessage(p, converted)
 		if m.GetType() == raftpb.MsgSnap {
 			// The follower catches up outside Raft. The leader resumes probing it.
 			node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)

@@ -90,7 +90,7 @@ func (n *Node) proposeRejoins() {
 		}
 		p.proposedTerm = n.leadership.Term
 		boot := p.boot
-		n.enqueueProposal(append([]byte{entryRejoin, byte(p.id)}, boot[:]...), func(result any, _ error) {
+		n.enqueueProposal(append([]byte{entryRejoin, byte(p.id)}, boot[:]...), Abbreviation{}, func(result any, _ error) {
 			if entryID, committed := result.(EntryID); committed && p.boot == boot {
 				p.rejoinEntry = entryID
 				n.sendAnnouncement(p)

@@ -15,8 +15,8 @@ import (
 // formatVersion is the version of the stored records and of the messages.
 const formatVersion = 1
 
-// stateCacheBytes holds the rows that 1,000 keys a second write in one to two seconds.
-const stateCacheBytes = 32 << 20
+// stateCacheBytes holds the small rows that 1,000 keys a second write in two to four seconds.
+const stateCacheBytes = 16 << 20
 
 // The subdirectories of a data directory that hold Storage.Log and Storage.State.
 const (

@@ -54,7 +54,12 @@ type VerifiedKey struct {
 
 // ComputeVerificationDigest returns what a replica signs for a record that one of its own workers has verified.
 func ComputeVerificationDigest(context Digest, vrfKey signature.PublicKey, record *KeyRecord) Digest {
-	recordDigest := record.ComputeDigest()
+	return ComputeEncodedVerificationDigest(context, vrfKey, wire.Encode(record))
+}
+
+// ComputeEncodedVerificationDigest is ComputeVerificationDigest for the encoding of a record.
+func ComputeEncodedVerificationDigest(context Digest, vrfKey signature.PublicKey, encodedRecord []byte) Digest {
+	recordDigest := ComputeDigest(keyRecordTag, encodedRecord)
 	return ComputeDigest("key-verification", context[:], vrfKey[:], recordDigest[:])
 }
 

@@ -59,9 +59,11 @@ func (r *KeyRecord) Transcode(c *wire.Codec) {
 	}
 }
 
+const keyRecordTag = "key-record"
+
 // ComputeDigest returns the hash of the whole record.
 func (r *KeyRecord) ComputeDigest() Digest {
-	return computeValueDigest("key-record", r)
+	return computeValueDigest(keyRecordTag, r)
 }
 
 // ListKnownHeaders returns every header that the referee held when it closed the session.

@@ -31,7 +31,9 @@ type raftMessage struct {
 	isRejection                              bool
 	context                                  []byte
 	entries                                  []raftEntry
-	incarnationsVersion                      uint64
+	// abbreviated holds the offset and the checksum of each entry that lacks its key record.
+	abbreviated         [][2]uint32
+	incarnationsVersion uint64
 }
 
 type raftEntry struct {
@@ -57,6 +59,10 @@ func (m *raftMessage) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.rejectHint)
 	c.Bytes(&m.context, math.MaxInt32)
 	wire.List(c, &m.entries, math.MaxInt32)
+	wire.ListFunc(c, &m.abbreviated, math.MaxInt32, func(fields *[2]uint32, c *wire.Codec) {
+		wire.Uint(c, &fields[0])
+		wire.Uint(c, &fields[1])
+	})
 	wire.Uint(c, &m.incarnationsVersion)
 }
 

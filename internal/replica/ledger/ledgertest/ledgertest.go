@@ -66,6 +66,8 @@ type Fixture struct {
 	*protocoltest.Cluster
 	*ledger.Ledger
 	Store kv.Store
+	// AnnouncesCommands makes SubmitCommand precompute each command, as a replica does.
+	AnnouncesCommands bool
 
 	actionCount uint64
 	// sharesByVault holds the shares of each current generation.
@@ -84,8 +86,11 @@ func NewFixture(cluster *protocoltest.Cluster, store kv.Store) *Fixture {
 
 // SubmitCommand applies, commits and publishes a command, which the ledger may reject.
 func (f *Fixture) SubmitCommand(command *state.Command) state.Result {
-	batch := f.Store.NewBatch()
-	result := protocoltest.Require(f.Apply(batch, wire.Encode(command)))
+	batch, encoded := f.Store.NewBatch(), wire.Encode(command)
+	if f.AnnouncesCommands {
+		f.AnnounceCommands([][]byte{encoded})
+	}
+	result := protocoltest.Require(f.Apply(batch, encoded))
 	protocoltest.Require(result, batch.Commit(kv.NoSync))
 	f.Publish()
 	return result

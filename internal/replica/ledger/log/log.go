@@ -22,11 +22,13 @@ type Log struct {
 	genesisDigest protocol.Digest
 	frontier      frontier
 	hashCache     *hashCache
+	recentIssues  *recentIssues
 }
 
 // Load returns the log of the first size entries in rows.
 func Load(rows table.Rows, genesisDigest protocol.Digest, size uint64) (loaded Log, err error) {
-	loaded = Log{Size: size, Rows: rows, genesisDigest: genesisDigest, hashCache: new(hashCache)}
+	loaded = Log{Size: size, Rows: rows, genesisDigest: genesisDigest, hashCache: new(hashCache),
+		recentIssues: new(recentIssues)}
 	hasher, err := loaded.NewPrefixHasher(size)
 	loaded.frontier = hasher.frontier
 	return loaded, err
@@ -69,7 +71,7 @@ func AppendEntry(l *Log, leaf *Leaf, insertValue func(key, value []byte)) error 
 // GetGenesisDigest returns the digest that the entry at index 0 holds.
 func (l *Log) GetGenesisDigest() protocol.Digest { return l.genesisDigest }
 
-// GetEntry returns the encoded record at index, or ErrPruned.
+// GetEntry returns the encoded record at index, which the caller must not modify, or ErrPruned.
 func (l *Log) GetEntry(index uint64) ([]byte, error) {
 	entry, err := l.GetEntryOrStub(index)
 	if record.DecodePrunedEntry(entry) != nil {
@@ -85,6 +87,9 @@ func (l *Log) GetEntryOrStub(index uint64) ([]byte, error) {
 	}
 	if index == 0 {
 		return l.encodeGenesisEntry(), nil
+	}
+	if issue := l.FindRecentIssue(index); issue != nil {
+		return issue.Entry, nil
 	}
 	key := table.Entries.NewIndexKey(index)
 	if entry, err := l.Rows.FindValue(key); entry != nil || err != nil {
@@ -132,8 +137,11 @@ func (l *Log) GetEvidence(index uint64) (protocol.OffenseProof, error) {
 	return convict.GetProof(), nil
 }
 
-// GetKeyRecord returns the key record of the Issue at index.
+// GetKeyRecord returns the key record of the Issue at index. The caller must not modify what its fields refer to.
 func (l *Log) GetKeyRecord(index uint64) (*protocol.KeyRecord, error) {
+	if issue := l.FindRecentIssue(index); issue != nil {
+		return new(issue.Key), nil
+	}
 	issue, err := GetBody[*record.Issue](l, index, "key")
 	if err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 // ReadSegment returns the entries from index start on that fit in maxBytes, but at least one unless the view has none.
 // It may omit recovery data that an entry beyond the view has released.
 func (v *View) ReadSegment(start uint64, maxBytes int) (*log.Segment, error) {
-	segment, err := readEntries(v.Rows, start, v.Size, maxBytes)
+	segment, err := readEntries(v.Rows, v.FindRecentIssue, start, v.Size, maxBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -33,10 +33,12 @@ func (v *View) ReadSegment(start uint64, maxBytes int) (*log.Segment, error) {
 // stubs, vaults and recovery data. The segment is empty after the last entry, and ends at index end at
 // the latest.
 func ReadStoredSegment(rows table.Reader, start, end uint64, maxBytes int) (*log.Segment, error) {
-	return readEntries(table.Rows{Reader: rows}, start, end, maxBytes)
+	return readEntries(table.Rows{Reader: rows}, func(uint64) *log.RecentIssue { return nil }, start, end, maxBytes)
 }
 
-func readEntries(rows table.Rows, start, end uint64, maxBytes int) (*log.Segment, error) {
+func readEntries(
+	rows table.Rows, findRecent func(index uint64) *log.RecentIssue, start, end uint64, maxBytes int,
+) (*log.Segment, error) {
 	if start == 0 {
 		return nil, fmt.Errorf("a segment that starts at ledger index 0: %w", table.ErrNotFound)
 	}
@@ -46,8 +48,13 @@ func readEntries(rows table.Rows, start, end uint64, maxBytes int) (*log.Segment
 		if len(key) != len(startKey) || !reader.appendStubs(table.ParseIndexKey(key)) && !reader.isDone {
 			reader.isDone, reader.err = true, table.NewMissingRowError(table.Entries.NewIndexKey(reader.segment.GetEnd()))
 		}
-		if !reader.isDone {
-			reader.appendEntry(bytes.Clone(value))
+		if reader.isDone {
+			return false, nil
+		}
+		if issue := findRecent(reader.segment.GetEnd()); issue != nil {
+			reader.appendEntry(issue.Entry, &issue.Key)
+		} else {
+			reader.appendEntry(bytes.Clone(value), nil)
 		}
 		return !reader.isDone, nil
 	})
@@ -70,9 +77,12 @@ type segmentReader struct {
 	err            error
 }
 
-func (r *segmentReader) appendEntry(encoded []byte) {
+// appendEntry takes the key record of a recent Issue, which saves decoding the entry, or nil.
+func (r *segmentReader) appendEntry(encoded []byte, key *protocol.KeyRecord) {
 	entry := log.Entry{Record: encoded}
-	r.err = readPrivateData(r.rows, &entry, r.segment.GetEnd())
+	if key == nil || log.GetRecoveryDataDigest(key) != (protocol.Digest{}) {
+		r.err = readPrivateData(r.rows, &entry, r.segment.GetEnd())
+	}
 	r.remainingBytes -= entry.ComputeSize()
 	if r.isDone = r.err != nil || r.remainingBytes < 0 && len(r.segment.Entries) > 0; !r.isDone {
 		r.segment.Entries = append(r.segment.Entries, entry)
@@ -88,7 +98,7 @@ func (r *segmentReader) appendStubs(end uint64) bool {
 			r.isDone = r.err != nil
 			return false
 		}
-		r.appendEntry(pruned.EncodeRecord())
+		r.appendEntry(pruned.EncodeRecord(), nil)
 	}
 	return r.segment.GetEnd() == end
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 func prepareIssue(view *View, i *record.Issue, command *Command) (mutation, error) {
@@ -91,13 +92,14 @@ func checkVerifications(i *record.Issue, view *View, session *Session, known *pr
 		}
 		return nil
 	}
-	digest := known.verificationDigest
+	digest, authority := known.verificationDigest, view.GetAuthority()
 	if known.openIndex != session.OpenIndex {
-		if digest, err = view.computeVerificationDigest(i, session); err != nil {
+		if digest, err = view.computeVerificationDigest(wire.Encode(&i.Key), session); err != nil {
 			return err
 		}
+	} else if known.provingAuthority == authority {
+		return nil
 	}
-	authority := view.GetAuthority()
 	return view.runProofCheck(func() error {
 		if err := authority.VerifyReplicaApprovals(protocol.VerificationQuorum, digest, i.Verifications); err != nil {
 			return newRejection(ErrInvalid, "verifications of session %s: %v", i.SessionID, err)
@@ -106,13 +108,13 @@ func checkVerifications(i *record.Issue, view *View, session *Session, known *pr
 	})
 }
 
-func (v *View) computeVerificationDigest(i *record.Issue, session *Session) (protocol.Digest, error) {
+func (v *View) computeVerificationDigest(encodedKey []byte, session *Session) (protocol.Digest, error) {
 	descriptor, err := v.GetDescriptor(session)
 	if err != nil {
 		return protocol.Digest{}, err
 	}
 	vrfKey := v.GetAuthorityAt(session.OpenIndex).VRFKey
-	return protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey, &i.Key), nil
+	return protocol.ComputeEncodedVerificationDigest(descriptor.ComputeContext(), vrfKey, encodedKey), nil
 }
 
 func checkDealers(i *record.Issue, view *View, session *closingSession) error {

@@ -113,10 +113,10 @@ func omitsDrawProof(o *record.Open, view *View) bool {
 }
 
 func checkDrawProof(o *record.Open, view *View, known *precomputed) error {
-	if omitsDrawProof(o, view) || known.isPruned {
+	authority := view.GetAuthority()
+	if omitsDrawProof(o, view) || known.isPruned || known.provingAuthority == authority {
 		return nil
 	}
-	authority := view.GetAuthority()
 	return view.runProofCheck(func() error {
 		if err := o.VerifyDraw(authority); err != nil {
 			return newRejection(ErrInvalid, "%v", err)

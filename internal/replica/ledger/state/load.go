@@ -83,7 +83,8 @@ func LoadHistory(store table.Reader, genesis *protocol.Genesis) (*View, error) {
 		return nil, err
 	}
 	view := &View{head: stored.head, Rules: GetRules(stored.highestVersion), Genesis: genesis,
-		Registry: newRegistry(genesis), summary: new(summary), vaultCache: new(vaultCache)}
+		Registry: newRegistry(genesis), summary: new(summary), vaultCache: new(vaultCache),
+		checkedKeys: new(checkedKeys)}
 	if view.Log, err = log.Load(rows, digest, stored.size); err != nil {
 		return nil, err
 	}

@@ -111,12 +111,15 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 // A leader uses it to keep invalid input out of the Raft log. It verifies what Apply verifies, and also
 // refuses protocol versions that this build does not implement.
 func (v *View) CheckCommand(command *Command) error {
-	decoded, err := decodeCommand(wire.Encode(command))
+	encoded := wire.Encode(command)
+	decoded, err := decodeCommand(encoded)
 	if err != nil {
 		return newRejection(ErrInvalid, "%v", err)
 	}
-	if issue, isIssue := decoded.Body.(*record.Issue); isIssue { // Apply then finds its signatures verified.
-		v.precomputeIssue(issue, decoded)
+	issue, isIssue := decoded.Body.(*record.Issue)
+	if isIssue { // Apply then finds its signatures verified.
+		v.precomputeIssue(issue, decoded, encoded)
+		v.verifyIssues([]*Command{decoded})
 	}
 	if selection := GetVersionSelection(decoded.Body); selection != nil {
 		if err := selection.Version.CheckSessionSupport(); err != nil {
@@ -124,6 +127,10 @@ func (v *View) CheckCommand(command *Command) error {
 		}
 	}
 	_, err = prepareMutation(v, decoded)
+	if known := &decoded.precomputed; isIssue && err == nil {
+		start, end := locateKeyRecord(decoded, issue, len(encoded))
+		v.checkedKeys.storeDigest(known.openIndex, encoded[start:end], known.verificationDigest)
+	}
 	if signed, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
 		return checkSubmittedAction(v, signed)
 	}

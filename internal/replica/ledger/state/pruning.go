@@ -212,6 +212,9 @@ func preparePrune(view *View, p *record.Prune) (mutation, error) {
 		}
 	}
 	return func(t *transaction) {
+		for _, index := range deletion.issueIndices {
+			log.EvictIssue(&view.Log, index)
+		}
 		for _, key := range deletion.keys {
 			t.writer.Delete(key)
 		}
@@ -224,6 +227,7 @@ func preparePrune(view *View, p *record.Prune) (mutation, error) {
 // entryDeletion collects the effect of a record.Prune.
 type entryDeletion struct {
 	keys                      [][]byte
+	issueIndices              []uint64
 	byteCount, lastCloseIndex uint64
 }
 
@@ -240,7 +244,7 @@ func (d *entryDeletion) addList(view *View, listIndex uint64) error {
 			continue
 		}
 		d.keys = append(d.keys, table.ClosedSessions.NewIndexKey(stub.Index))
-		d.lastCloseIndex = max(d.lastCloseIndex, stub.Index)
+		d.issueIndices, d.lastCloseIndex = append(d.issueIndices, stub.Index), max(d.lastCloseIndex, stub.Index)
 		// Only this generation's descriptor has needed the previous one's members and summary.
 		if previous, err := log.FindListing(view.Rows, issue.PreviousIssueIndex); err != nil {
 			return err

@@ -115,6 +115,9 @@ func (t *transaction) appendEntry(command *Command) error {
 	if err := log.AppendEntry(&view.Log, leaf, t.insertValue); err != nil {
 		return err
 	}
+	if issue, isIssue := command.Body.(*record.Issue); isIssue && leaf == command.precomputed.leaf {
+		log.CacheIssue(&view.Log, leaf.Entry, &issue.Key)
+	}
 	if err := t.indexEntry(&command.Record, leaf.Entry); err != nil {
 		return err
 	}

@@ -90,9 +90,10 @@ type View struct {
 	Genesis  *protocol.Genesis
 	Registry *Registry
 
-	vaultCache *vaultCache
-	summary    *summary
-	retention  retentionState
+	vaultCache  *vaultCache
+	checkedKeys *checkedKeys
+	summary     *summary
+	retention   retentionState
 	// latestRecovery is of any kind, and latestLoss is lossy.
 	latestRecovery, latestLoss Recovery
 	witnessSets                []*WitnessSet

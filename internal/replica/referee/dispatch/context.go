@@ -25,14 +25,17 @@ type Context struct {
 	machine.Reader[Ledger]
 	SigningKey *signature.PrivateKey
 	GetVRFKey  func(openIndex uint64) *signature.PrivateKey
+	// signedRecords outlives the scope.
+	signedRecords *SignedRecords
 }
 
 // NewContext returns the dependencies for the lifetime of scope.
 func NewContext(
 	scope *machine.Scope, signingKey *signature.PrivateKey, getVRFKey func(openIndex uint64) *signature.PrivateKey,
+	signedRecords *SignedRecords,
 ) *Context {
 	reader := machine.NewReader(scope, func(view *ledger.View) Ledger { return view })
-	return &Context{scope, reader, signingKey, getVRFKey}
+	return &Context{scope, reader, signingKey, getVRFKey, signedRecords}
 }
 
 // getOwnKey returns the replica's node ID, which is also that of its embedded worker.

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 const (
@@ -84,12 +85,19 @@ func (d *dispatcher) signRecord(
 ) {
 	vrfKey := d.GetVRFKey(descriptor.OpenIndex)
 	var result signedRecord
+	var encoded []byte
 	d.Offload(func() {
 		if record, err := protocol.AddOffset(descriptor, verified, vrfKey); err == nil {
-			digest := protocol.ComputeVerificationDigest(descriptor.ComputeContext(), vrfKey.GetPublicKey(), record)
-			result = signedRecord{record, digest, d.SigningKey.Sign(digest)}
+			encoded = wire.Encode(record)
+			digest := protocol.ComputeEncodedVerificationDigest(descriptor.ComputeContext(), vrfKey.GetPublicKey(), encoded)
+			result = signedRecord{record, digest, d.SigningKey.SignAndCache(digest)}
 		}
-	}, func() { done(result) })
+	}, func() {
+		if result.record != nil {
+			d.signedRecords.addRecord(result.signature, encoded)
+		}
+		done(result)
+	})
 }
 
 // signAsVerifier sends the runner's replica a signature or a refusal. No worker gets a value that depends on the

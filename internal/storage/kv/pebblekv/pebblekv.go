@@ -35,8 +35,8 @@ const (
 	// several kilobytes, which are kept in blob files so that compactions do not
 	// rewrite them.
 	ProfileLarge
-	// ProfileLog is ProfileLarge with little memory, for data that is appended, rarely
-	// read and soon deleted.
+	// ProfileLog is ProfileLarge without a block cache, for data that is appended, rarely read and soon deleted.
+	// A value that is deleted before its memtable is full is written only to the write-ahead log.
 	ProfileLog
 )
 
@@ -140,7 +140,6 @@ func buildPebbleSettings(profile Profile) *pebble.Options {
 	if profile == ProfileLog {
 		garbageRatio = 0.1
 		settings.CacheSize = 16 << 20
-		settings.MemTableSize = 16 << 20
 	}
 	settings.MemTableStopWritesThreshold = 4
 	// Pebble divides the open files among the shards, of which there is one per core by default.

@@ -13,8 +13,8 @@ import (
 const (
 	// rowOverheadBytes approximates the memory of a cached row beyond its key and value.
 	rowOverheadBytes = 96
-	// maxReadValueSize keeps reads of old records from displacing the recent rows.
-	maxReadValueSize = 1 << 10
+	// maxValueSize keeps records from displacing the small rows. The ledger has its own cache of recent records.
+	maxValueSize = 1 << 10
 )
 
 // Store is a write-through cache. Each read has the result that the underlying store could give at that time.
@@ -59,7 +59,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 		return copyValue(value)
 	}
 	value, err := s.Store.Get(key)
-	if wasIdle && (err == nil && len(value) <= maxReadValueSize || errors.Is(err, kv.ErrNotFound)) {
+	if wasIdle && (err == nil && len(value) <= maxValueSize || errors.Is(err, kv.ErrNotFound)) {
 		var cached []byte
 		if err == nil {
 			cached = append([]byte{}, value...)
@@ -94,12 +94,20 @@ type batch struct {
 	writeBytes int
 }
 
+// oversizedValue stands in batch.writes for any value above maxValueSize, which only the underlying batch holds.
+var oversizedValue = make([]byte, maxValueSize+1)
+
 func (b *batch) recordWrite(key, value []byte) {
+	if len(value) > maxValueSize {
+		value = oversizedValue
+	} else {
+		value = bytes.Clone(value)
+	}
 	if b.writeBytes += len(key) + len(value) + rowOverheadBytes; b.writeBytes > b.store.mapCapacityBytes {
 		b.writes = nil
 	}
 	if b.writes != nil {
-		b.writes[string(key)] = bytes.Clone(value)
+		b.writes[string(key)] = value
 	}
 }
 
@@ -122,13 +130,14 @@ func (b *batch) DeleteRange(start, end []byte) {
 }
 
 func (b *batch) Get(key []byte) ([]byte, error) {
-	if b.writes == nil {
+	switch value, isWritten := b.writes[string(key)]; {
+	case b.writes == nil || len(value) > maxValueSize:
 		return b.Batch.Get(key)
-	}
-	if value, isWritten := b.writes[string(key)]; isWritten {
+	case isWritten:
 		return copyValue(value)
+	default:
+		return b.store.Get(key)
 	}
-	return b.store.Get(key)
 }
 
 func (b *batch) Commit(durability kv.Durability) error {
@@ -156,7 +165,9 @@ func (b *batch) Commit(durability kv.Durability) error {
 	s.runningCount--
 	if err == nil && wasAlone && s.startedCount == startedCount { // The order of overlapping commits is unknown.
 		for key, value := range b.writes {
-			s.insertRow(key, value)
+			if len(value) <= maxValueSize {
+				s.insertRow(key, value)
+			}
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package rowcache_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -55,7 +56,7 @@ func commitValue(t *testing.T, store kv.Store, value string) {
 	}
 }
 
-func requireValue(t *testing.T, store kv.Store, expected string) {
+func requireValue(t *testing.T, store kv.Reader, expected string) {
 	t.Helper()
 	if value, err := store.Get([]byte("key")); err != nil || string(value) != expected {
 		t.Fatalf("Get returned %q and %v, expected %q", value, err, expected)
@@ -71,6 +72,21 @@ func TestWrittenAndAbsentRowsAreReadFromMemory(t *testing.T) {
 			t.Fatalf("Get returned %v for an absent key", err)
 		}
 	}
+	if source.readCount != 1 {
+		t.Errorf("the store was read %d times, expected once", source.readCount)
+	}
+}
+
+func TestLargeValueReplacesCachedRowAndStaysInTheStore(t *testing.T) {
+	source, store := newStores()
+	commitValue(t, store, "small")
+	large, batch := strings.Repeat("large", 1000), store.NewBatch()
+	batch.Set([]byte("key"), []byte(large))
+	requireValue(t, batch, large)
+	if err := batch.Commit(kv.NoSync); err != nil {
+		t.Fatal(err)
+	}
+	requireValue(t, store, large)
 	if source.readCount != 1 {
 		t.Errorf("the store was read %d times, expected once", source.readCount)
 	}
