@@ -271,3 +271,41 @@ func TestOnlyAValidFenceOfALastResortStopsSignaturesUntilARecoveryIsCertified(t 
 		requireAwaiting(false)
 	}
 }
+
+// Only some members may have received the lost reshare, so the key's rescue can need the generation before it.
+func TestResetKeepsExactlyTheSupersededSharesThatTheLedgerLacks(t *testing.T) {
+	for name, branch := range map[string]func(*fixture, *process){
+		"one last resort": func(f *fixture, _ *process) { f.announceAction(f.commitRecovery(7, 2, true)) },
+		"two last resorts": func(f *fixture, _ *process) {
+			f.announceAction(f.commitRecovery(7, 2, true))
+			f.issueKeys(3)
+			f.announceAction(f.commitRecovery(8, len(f.outcomes), true))
+		},
+		"a fork": func(f *fixture, p *process) { f.outcomes, p.forks.isUnresolved = f.outcomes[:2:2], true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			var keys []issuedKey
+			for range 2 {
+				issued := f.issueKeys(1)[0]
+				keys = append(keys, issued)
+				f.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 1))
+			}
+			p := f.startProcess(kvtest.NewMemory())
+			f.loop.Advance(time.Second)
+			if count := len(p.listUnrecorded(nil, true)); count != len(keys) {
+				t.Fatalf("%d shares are superseded, expected %d", count, len(keys))
+			}
+			branch(f, p)
+			f.requireSuccess(p.ResetCheckpoint())
+			f.loop.Advance(5 * time.Second)
+			if count := len(p.listUnrecorded(keys[0].record.PublicKey, false)); count != 0 {
+				t.Errorf("the key that the ledger holds has %d unrecorded shares, expected none", count)
+			}
+			if count := len(p.listUnrecorded(keys[1].record.PublicKey, false)); count != 1 {
+				t.Fatalf("the lost key has %d unrecorded shares, expected 1", count)
+			}
+			f.requireValidShare(keys[1], protocoltest.Require(p.exportShare(keys[1])))
+		})
+	}
+}

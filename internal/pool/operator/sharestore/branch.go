@@ -30,7 +30,7 @@ func (s *Store) SwitchBranch(branchIndex uint64, pin func(*Transaction)) error {
 			t.batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 		}
 		t.batch.Set(switchKey, binary.AppendUvarint([]byte{1}, branchIndex))
-		return s.detachSuperseded(t, branchIndex)
+		return s.detachSuperseded(t)
 	}); err != nil {
 		return err
 	}

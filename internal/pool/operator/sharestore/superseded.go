@@ -30,12 +30,11 @@ func (s *Store) PruneSuperseded(t *Transaction, backupSize uint64) error {
 	})
 }
 
-// detachSuperseded makes unrecorded shares of the superseded ones from branchIndex on, and deletes the others.
-func (s *Store) detachSuperseded(t *Transaction, branchIndex uint64) error {
+// detachSuperseded makes unrecorded shares of all superseded ones, until the replay derives them again. No index tells
+// which ones the ledger lacks: after a fork or several last resorts, the branches may have parted at any.
+func (s *Store) detachSuperseded(t *Transaction) error {
 	return s.ScanSuperseded(nil, func(entry *Entry) error {
-		if entry.LedgerIndex >= branchIndex {
-			t.PutUnrecorded(entry)
-		}
+		t.PutUnrecorded(entry)
 		t.batch.Delete(buildCopyKey(prefixSuperseded, entry))
 		return nil
 	})
