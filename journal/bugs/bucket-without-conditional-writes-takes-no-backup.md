@@ -1,7 +1,5 @@
 # A server without conditional writes takes no backup
 
-This bug is open.
-
 ## Found by
 
 A model that tested backups to object storage with real processes and a mock of S3.
@@ -16,10 +14,14 @@ A model that tested backups to object storage with real processes and a mock of 
 
 ## Fix
 
-One attempt was undone. After that refusal, 5f8d9135 read each name and then wrote it without the header, for two more requests per page. The reproduction passed. But [a late upload then replaced a verified page](late-upload-damages-archive-without-conditional-writes.md), and a recorded backup permits erasures and pruning. A command that fails at once is the smaller bug.
+One attempt was undone. After that refusal, 5f8d9135 read each name and then wrote it without the header, for two more requests per page. The reproduction passed. But [a late upload then replaced a verified page](late-upload-damages-archive-without-conditional-writes.md), and a recorded backup permits erasures and pruning.
 
-Letting readers follow the names and skip overlapping pages was considered, and not built: the chain still ends early if the writer of the surviving page stops. The fix left to try is a name that includes the page's end, which needs no conditional write.
+From protocol version 7 on, pages have [unique names](../object-storage.md#names-without-conditional-writes), and no write is conditional.
 
 ## Test
 
-`TestKnownIssueServerThatRefusesConditionalWritesStoresNothing` in `internal/storage/objectstore` is an expected failure. `TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites` shows two writers on a server that ignores the header.
+`TestServerThatRefusesConditionalWritesTakesABackupAfterTheSelection` fails with plain names. It replaces an expected failure of `CreateObject`, which only an unfinished upgrade still uses. The script passes.
+
+## Cost
+
+One listing and one small object per page. Until the selection, such a server takes no backup, as with 0.5.0, which must be able to restore those pages.

@@ -14,12 +14,12 @@ A page's name is only its start, and its length depends on the run. On a server 
 
 ## Fix
 
-That fallback is removed, so such a server takes no backup, as in 0.5.0. The bug stays open, as in 0.5.0, for a server that silently ignores the header. With the page's end in its name, a late upload could replace nothing. That changes the format and every reader, and 0.5.0 could not restore the result.
+That fallback was removed first, which left the bug on a server that silently ignores the header. From protocol version 7 on, a page's name has [its end and its digest](../object-storage.md#names-without-conditional-writes), so neither a late upload nor a second writer replaces it.
 
 ## Test
 
-`TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites` in `internal/storage/objectstore` is an expected failure.
+`TestLateUploadLosesNoEntry` and `TestSecondWriterLosesNoEntry` fail with plain names. They replace two expected failures of `CreateObject`. The script passes.
 
 ## Cost
 
-None.
+One listing and one small object per page. Until the selection, pages keep the names and the weakness of 0.5.0, which must be able to restore them.

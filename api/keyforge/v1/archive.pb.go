@@ -92,8 +92,10 @@ type ReadArchivePageResponse struct {
 	Approval []byte `protobuf:"bytes,2,opt,name=approval,proto3" json:"approval,omitempty"`
 	// The 32-byte secret with which backups are encrypted. It is empty before protocol version 6.
 	ArchiveSecret []byte `protobuf:"bytes,3,opt,name=archive_secret,json=archiveSecret,proto3" json:"archive_secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The protocol version that the ledger has selected. Release 0.5.0 leaves it 0.
+	ProtocolVersion uint32 `protobuf:"varint,4,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadArchivePageResponse) Reset() {
@@ -147,6 +149,13 @@ func (x *ReadArchivePageResponse) GetArchiveSecret() []byte {
 	return nil
 }
 
+func (x *ReadArchivePageResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 var File_keyforge_v1_archive_proto protoreflect.FileDescriptor
 
 const file_keyforge_v1_archive_proto_rawDesc = "" +
@@ -155,11 +164,12 @@ const file_keyforge_v1_archive_proto_rawDesc = "" +
 	"\x16ReadArchivePageRequest\x12\"\n" +
 	"\x03pin\x18\x01 \x01(\v2\x10.keyforge.v1.PinR\x03pin\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12$\n" +
-	"\x0emax_page_bytes\x18\x03 \x01(\rR\fmaxPageBytes\"p\n" +
+	"\x0emax_page_bytes\x18\x03 \x01(\rR\fmaxPageBytes\"\x9b\x01\n" +
 	"\x17ReadArchivePageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1a\n" +
 	"\bapproval\x18\x02 \x01(\fR\bapproval\x12%\n" +
-	"\x0earchive_secret\x18\x03 \x01(\fR\rarchiveSecretB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
+	"\x0earchive_secret\x18\x03 \x01(\fR\rarchiveSecret\x12)\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersionB@Z>github.com/fuller-keyforge/keyforge/api/keyforge/v1;keyforgev1b\x06proto3"
 
 var (
 	file_keyforge_v1_archive_proto_rawDescOnce sync.Once

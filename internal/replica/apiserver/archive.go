@@ -49,7 +49,8 @@ func (s *server) ReadArchivePage(
 	if err != nil {
 		return nil, err
 	}
-	response := &keyforgev1.ReadArchivePageResponse{Page: wire.Encode(page)}
+	response := &keyforgev1.ReadArchivePageResponse{Page: wire.Encode(page),
+		ProtocolVersion: uint32(view.GetProtocolVersion())}
 	if view.Rules.EncryptsBackups {
 		response.ArchiveSecret = new(s.Keys.DeriveArchiveSecret())[:]
 	}

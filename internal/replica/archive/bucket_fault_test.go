@@ -17,6 +17,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore/objectstoretest"
@@ -24,12 +25,18 @@ import (
 
 func TestObjectsThatAreNotListedYetAreNoDamage(t *testing.T) {
 	t.Parallel()
+	t.Run("plain names", func(t *testing.T) { testUnlistedObjects(t, protocol.Version6) })
+	t.Run("unique names", func(t *testing.T) { testUnlistedObjects(t, protocol.Version7) })
+}
+
+func testUnlistedObjects(t *testing.T, version protocol.Version) {
 	f, server, replayed := newFixture(), objectstoretest.StartServer(t), kvtest.NewMemory()
 	bucket, progress := openBucket(f, server, time.Minute), new(archive.CheckProgress)
+	bucket.ProtocolVersion = version
 	requireNoError(t, extendArchive(t, f, bucket, replayed))
 	for name, keyPattern := range map[string]string{"a middle page": `pages-0*3`, "the first page": `pages-0*1`,
 		"the latest pages": `pages-0*([3-9]|[1-9]\d)`, "everything": `[^<]*`} {
-		row := regexp.MustCompile(`<Contents><Key>archive/` + keyPattern + `</Key>.*?</Contents>`)
+		row := regexp.MustCompile(`<Contents><Key>archive/` + keyPattern + `(-[^<]*)?</Key>.*?</Contents>`)
 		var omittedCount atomic.Int32
 		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 			if !request.URL.Query().Has("list-type") {

@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
 // CheckProgress is the state of the repeated checks of one archive. With the zero value, a check reads all of it.
@@ -42,9 +41,9 @@ func (s *archiveScan) extendListing(
 	ctx context.Context, previous fileListing,
 ) (current fileListing, isPrefix bool, err error) {
 	var digest [sha256.Size]byte
-	err = s.list.visitNumberedFiles(ctx, pagesFilePrefix, 1, listLimit, func(start uint64, file objectstore.Object) bool {
-		current = fileListing{start, digest}
-		digest = sha256.Sum256(fmt.Appendf(nil, "%x,%d,%d", digest, start, file.Size))
+	err = s.list.visitNumberedFiles(ctx, pagesFilePrefix, 1, listLimit, func(file numberedFile) bool {
+		current = fileListing{file.number, digest}
+		digest = sha256.Sum256(fmt.Appendf(nil, "%x,%d,%d", digest, file.number, file.byteCount))
 		isPrefix = isPrefix || current == previous
 		return true
 	})
@@ -54,7 +53,7 @@ func (s *archiveScan) extendListing(
 // CheckPages fails unless the archive holds the entries of view. It reads the pages that are new since the last check,
 // and a bounded part of the earlier ones. It reads all of them if an earlier file is absent or has another size.
 func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *CheckProgress) error {
-	scan, err := f.openScan(ctx)
+	scan, err := f.openScan(ctx, view.Size)
 	if err != nil {
 		return err
 	}
@@ -75,8 +74,8 @@ func (f Files) CheckPages(ctx context.Context, view *ledger.View, progress *Chec
 	if progress.Size, progress.listing = view.Size, listing; recent.start <= 1 {
 		return nil
 	}
-	earlier := &pageComparison{view: view}
-	end, err = scan.scanFiles(ctx, max(progress.NextIndex, 1), f.Location.getCheckBytes(), earlier.comparePage)
+	earlier, end := &pageComparison{view: view}, archiveEnd{}
+	err = scan.scanFiles(ctx, max(progress.NextIndex, 1), f.Location.getCheckBytes(), &end, earlier.comparePage)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func openDirectory(ctx context.Context, files Files) (*DirectoryWriter, error) {
 }
 
 func writeHead(directory string, size uint64) error {
-	return fileio.ReplaceFile(filepath.Join(directory, headFileName), encodeHead(size), 0o600)
+	return fileio.ReplaceFile(filepath.Join(directory, headFileName), encodeHead(archiveHead{Size: size}), 0o600)
 }
 
 // Close releases the directory.
@@ -81,14 +81,14 @@ func (w *DirectoryWriter) WritePage(page *Page) error {
 	if w.files.KeepsPlaintext {
 		key = w.end.frames.key
 	}
-	if w.end.fileStart == 0 || w.end.frames.key != key ||
+	if !w.end.hasPlainName() || w.end.frames.key != key ||
 		w.end.frames.byteCount >= w.FileSize && w.end.fileStart < w.end.size {
 		frames, start := encodeFileStart(w.files.Genesis, key)
 		// The scan under the lock found no page that starts here. After a crash, an empty file would count as damage.
 		if err := fileio.ReplaceFile(filepath.Join(w.directory, formatFileName(w.end.size)), start, 0o600); err != nil {
 			return err
 		}
-		w.end.fileStart, w.end.frames = w.end.size, frames
+		w.end.fileStart, w.end.fileName, w.end.frames = w.end.size, formatFileName(w.end.size), frames
 	}
 	next := w.end
 	next.size = page.GetEnd()
@@ -99,7 +99,7 @@ func (w *DirectoryWriter) WritePage(page *Page) error {
 // appendBytes replaces any interrupted write with content, after which the archive ends at next.
 func (w *DirectoryWriter) appendBytes(content []byte, next archiveEnd) error {
 	// Opening the path each time detects a file that was deleted or moved.
-	file, err := os.OpenFile(filepath.Join(w.directory, formatFileName(w.end.fileStart)), os.O_WRONLY, 0)
+	file, err := os.OpenFile(filepath.Join(w.directory, w.end.fileName), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

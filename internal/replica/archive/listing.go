@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/storage/objectstore"
 )
 
@@ -42,10 +42,6 @@ func (d Directory) openListing() (listFunc, error) {
 
 func (b Bucket) openListing() (listFunc, error) { return b.ListObjects, nil }
 
-func formatNumberedName(prefix string, number uint64) string {
-	return fmt.Sprintf("%s%020d", prefix, number)
-}
-
 // isNewLocation reports whether location is empty. It fails if it holds only other files than an archive's.
 func isNewLocation(ctx context.Context, location Location) (isNew bool, _ error) {
 	list, err := location.openListing()
@@ -67,23 +63,22 @@ func isNewLocation(ctx context.Context, location Location) (isNew bool, _ error)
 // visitNumberedFiles visits the files with prefix and a number of at least minNumber, in order, until visit returns
 // false.
 func (list listFunc) visitNumberedFiles(
-	ctx context.Context, prefix string, minNumber uint64, pageSize int,
-	visit func(number uint64, file objectstore.Object) bool,
+	ctx context.Context, prefix string, minNumber uint64, pageSize int, visit func(numberedFile) bool,
 ) error {
-	for startAfter := formatNumberedName(prefix, max(minNumber, 1)-1); ; {
-		files, err := list(ctx, startAfter, pageSize)
+	// The dot follows the hyphen of a unique name.
+	for startAfter := formatNumberedName(prefix, max(minNumber, 1)-1) + "."; ; {
+		objects, err := list(ctx, startAfter, pageSize)
 		if err != nil {
 			return err
 		}
-		for _, file := range files {
-			suffix, hasPrefix := strings.CutPrefix(file.Name, prefix)
-			number, err := strconv.ParseUint(suffix, 10, 64)
-			if !hasPrefix || err == nil && file.Name == formatNumberedName(prefix, number) && !visit(number, file) {
+		for _, object := range objects {
+			file, isValid := parseNumberedName(object.Name)
+			if file.byteCount = object.Size; !strings.HasPrefix(object.Name, prefix) || isValid && !visit(file) {
 				return nil
 			}
-			startAfter = file.Name
+			startAfter = object.Name
 		}
-		if len(files) < pageSize {
+		if len(objects) < pageSize {
 			return nil
 		}
 	}
@@ -91,18 +86,18 @@ func (list listFunc) visitNumberedFiles(
 
 // findFirstNumber returns the lowest number that visitNumberedFiles visits, or 0 if there is none.
 func (list listFunc) findFirstNumber(ctx context.Context, prefix string, minNumber uint64) (first uint64, err error) {
-	err = list.visitNumberedFiles(ctx, prefix, minNumber, 1, func(number uint64, _ objectstore.Object) bool {
-		first = number
+	err = list.visitNumberedFiles(ctx, prefix, minNumber, 1, func(file numberedFile) bool {
+		first = file.number
 		return false
 	})
 	return first, err
 }
 
-// listFileStarts returns the starts of about maxBytes of files, from the one that holds the ledger index. nextStart is
-// that of the following file, or 0.
-func (list listFunc) listFileStarts(
+// listFiles returns about maxBytes of files of pages, from the last start that does not exceed the ledger index.
+// nextStart is that of the following file, or 0.
+func (list listFunc) listFiles(
 	ctx context.Context, index uint64, maxBytes int64,
-) (starts []uint64, nextStart uint64, _ error) {
+) (files []numberedFile, nextStart uint64, _ error) {
 	// A bucket lists only forward.
 	minStart := index
 	for distance := uint64(64); minStart > 1; distance *= 16 {
@@ -114,17 +109,29 @@ func (list listFunc) listFileStarts(
 		minStart -= min(minStart-1, distance)
 	}
 	var byteCount int64
-	err := list.visitNumberedFiles(ctx, pagesFilePrefix, minStart, listLimit,
-		func(start uint64, file objectstore.Object) bool {
-			if start <= index {
-				starts, byteCount = nil, 0
-			}
-			if byteCount >= maxBytes {
-				nextStart = start
-				return false
-			}
-			starts, byteCount = append(starts, start), byteCount+max(file.Size, minFileBytes)
-			return true
-		})
-	return starts, nextStart, err
+	err := list.visitNumberedFiles(ctx, pagesFilePrefix, minStart, listLimit, func(file numberedFile) bool {
+		switch {
+		case len(files) > 0 && files[len(files)-1].number == file.number:
+		case file.number <= index:
+			files, byteCount = nil, 0
+		case byteCount >= maxBytes:
+			nextStart = file.number
+			return false
+		}
+		files, byteCount = append(files, file), byteCount+max(file.byteCount, minFileBytes)
+		return true
+	})
+	return files, nextStart, err
+}
+
+// listOverlappingFiles returns the files with unique names that hold the ledger index.
+func (list listFunc) listOverlappingFiles(ctx context.Context, index uint64) (files []numberedFile, err error) {
+	minStart := index - min(index, log.MaxSegmentLength)
+	err = list.visitNumberedFiles(ctx, pagesFilePrefix, minStart, listLimit, func(file numberedFile) bool {
+		if file.number <= index && index < file.end {
+			files = append(files, file)
+		}
+		return file.number <= index
+	})
+	return files, err
 }

@@ -42,6 +42,9 @@ func (p *Page) Transcode(c *wire.Codec) {
 	}
 }
 
+// dropEntriesBefore makes the page start at a ledger index up to its end. Its certification stays valid.
+func (p *Page) dropEntriesBefore(index uint64) { p.Start, p.Entries = index, p.Entries[index-p.Start:] }
+
 // ReadPage returns the page of log that starts at a ledger index. It has no entries if that is the size of log.
 func ReadPage(log *ledger.CertifiedLog, start uint64, maxBytes int) (*Page, error) {
 	if start > log.GetSize() {

@@ -21,10 +21,10 @@ type prefetchedFile struct {
 	err  error
 }
 
-func startPrefetch(ctx context.Context, location Location, starts []uint64) *prefetch {
+func startPrefetch(ctx context.Context, location Location, files []numberedFile) *prefetch {
 	ctx, cancel := context.WithCancel(ctx)
-	return &prefetch{cancel: cancel, count: len(starts), open: func(position int) (io.ReadCloser, error) {
-		return location.openFile(ctx, formatFileName(starts[position]))
+	return &prefetch{cancel: cancel, count: len(files), open: func(position int) (io.ReadCloser, error) {
+		return location.openFile(ctx, files[position].name)
 	}}
 }
 

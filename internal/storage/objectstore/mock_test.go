@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // pipeListener accepts in-memory connections, which allow virtual time.
@@ -137,26 +135,6 @@ func TestAccessDeniedMeansAbsenceOnlyForAnUnlistedObject(t *testing.T) {
 	}
 }
 
-func TestKnownIssueServerThatRefusesConditionalWritesStoresNothing(t *testing.T) {
-	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		switch {
-		case request.Header.Get("If-None-Match") != "":
-			sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
-		case request.URL.Query().Has("list-type"):
-			sendListing(response)
-		case request.Method != http.MethodPut:
-			sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
-		}
-	})
-	if err := bucket.WriteObject(t.Context(), "other", []byte("content")); err != nil {
-		t.Fatalf("an unconditional write has the error %v", err)
-	}
-	knownissue.Bug{Name: "bucket-without-conditional-writes-takes-no-backup"}.ExpectFailure(t, func() error {
-		return bucket.CreateObject(t.Context(), "page", []byte("content"))
-	})
-}
-
 func TestRetryTimeoutBoundsTheWaitForAStalledServer(t *testing.T) {
 	for _, timeout := range []time.Duration{3 * time.Second, 30 * time.Second, 5 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
@@ -197,34 +175,6 @@ func TestSlowUploadCompletes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoWritersCreateOneObjectWithoutConditionalWrites(t *testing.T) {
-	var writes sync.WaitGroup
-	writes.Add(2)
-	handle := func(response http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		switch {
-		case request.Method == http.MethodPut: // Neither write takes effect before both have arrived.
-			writes.Done()
-			writes.Wait()
-		case request.URL.Query().Has("list-type"):
-			sendListing(response)
-		default:
-			sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
-		}
-	}
-	results := make(chan error, 2)
-	for _, content := range []string{"first", "second"} {
-		bucket := openMockBucket(t, time.Minute, handle)
-		go func() { results <- bucket.CreateObject(t.Context(), "page", []byte(content)) }()
-	}
-	knownissue.Bug{Name: "two-writers-damage-bucket"}.ExpectFailure(t, func() error {
-		if errors.Join(<-results, <-results) == nil {
-			return errors.New("both creates have succeeded")
-		}
-		return nil
-	})
-}
-
 func TestAbsenceIsConfirmedWithExactlyTheBucketsPrefix(t *testing.T) {
 	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("prefix") == "archive/" {
@@ -260,36 +210,4 @@ func TestStatus404OfAGatewayIsRepeatedForAnUnlistedObject(t *testing.T) {
 	if _, err := bucket.ReadObject(t.Context(), "page"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a permanent status 404 has the error %v, expected fs.ErrNotExist", err)
 	}
-}
-
-func TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var stored atomic.Value
-		handle := func(response http.ResponseWriter, request *http.Request) {
-			content, _ := io.ReadAll(request.Body)
-			switch {
-			case request.Method == http.MethodPut:
-				if string(content) == "first" {
-					time.Sleep(time.Minute)
-				}
-				stored.Store(string(content))
-			case request.URL.Query().Has("list-type"):
-				sendListing(response)
-			default:
-				sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
-			}
-		}
-		firstErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("first"))
-		secondErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("second"))
-		time.Sleep(2 * time.Minute)
-		if !errors.Is(firstErr, ErrUnavailable) || secondErr != nil {
-			t.Fatalf("the creates have the errors %v and %v, expected a timeout and none", firstErr, secondErr)
-		}
-		knownissue.Bug{Name: "late-upload-damages-bucket"}.ExpectFailure(t, func() error {
-			if content := stored.Load(); content != "second" {
-				return fmt.Errorf("the object holds %q, expected the acknowledged content", content)
-			}
-			return nil
-		})
-	})
 }

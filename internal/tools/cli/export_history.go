@@ -26,7 +26,7 @@ func (c *clientInvocation) exportWithHistory(
 		return command.WithExitStatus(command.ExitUsage, err)
 	}
 	options := &archiver.Options{Replicas: c.client, Genesis: call.genesis, Logger: slog.New(slog.DiscardHandler)}
-	if files.Key, err = fetchArchiveKey(ctx, options, c.timeout); err != nil {
+	if files.Key, _, err = fetchArchiveKey(ctx, options, c.timeout); err != nil {
 		return err
 	}
 	entries := files.NewEntryReader(ctx)

@@ -74,16 +74,16 @@ func newStorageOptions(retryTimeout time.Duration, stderr io.Writer) objectstore
 		Logger: slog.New(slog.NewTextHandler(stderr, nil))}
 }
 
-// fetchArchiveKey sets options.Secret. It returns nil before protocol version 6.
+// fetchArchiveKey sets options.Secret, and also returns the ledger's protocol version. The key is nil before version 6.
 func fetchArchiveKey(
 	ctx context.Context, options *archiver.Options, timeout time.Duration,
-) (_ *archive.Key, err error) {
+) (_ *archive.Key, version protocol.Version, err error) {
 	limited := *options
 	limited.Timeout = timeout
-	if options.Secret, err = archiver.FetchSecret(ctx, limited); options.Secret == nil {
-		return nil, err
+	if options.Secret, version, err = archiver.FetchSecret(ctx, limited); options.Secret == nil {
+		return nil, version, err
 	}
-	return archive.NewKey(*options.Secret), nil
+	return archive.NewKey(*options.Secret), version, nil
 }
 
 func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Options, flags backupFlags) (err error) {
@@ -109,7 +109,7 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 	if files.Location, err = archive.OpenLocation(flags.output, newStorageOptions(timeout, c.stderr)); err != nil {
 		return command.WithExitStatus(command.ExitUsage, err)
 	}
-	if files.Key, err = fetchArchiveKey(ctx, &options, timeout); err != nil {
+	if files.Key, files.ProtocolVersion, err = fetchArchiveKey(ctx, &options, timeout); err != nil {
 		return fmt.Errorf("the archive in %s was not extended: %w", flags.output, err)
 	} else if files.Key == nil && flags.encrypt {
 		return errNoArchiveKey
@@ -162,7 +162,7 @@ func (c *adminInvocation) extendArchive(ctx context.Context, options archiver.Op
 func (c *adminInvocation) writeBackupFile(ctx context.Context, options archiver.Options, encrypts bool) (err error) {
 	var key *archive.Key
 	if encrypts {
-		if key, err = fetchArchiveKey(ctx, &options, c.timeout); key == nil {
+		if key, _, err = fetchArchiveKey(ctx, &options, c.timeout); key == nil {
 			return fmt.Errorf("the backup file is incomplete: %w", cmp.Or(err, errNoArchiveKey))
 		}
 	}

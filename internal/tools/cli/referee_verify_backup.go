@@ -113,7 +113,7 @@ func fetchKeyWithProfile(ctx context.Context, profilePath string) (*protocol.Gen
 	if err != nil {
 		return nil, nil, err
 	}
-	key, err := fetchArchiveKey(ctx, &archiver.Options{Replicas: connection, Genesis: call.genesis,
+	key, _, err := fetchArchiveKey(ctx, &archiver.Options{Replicas: connection, Genesis: call.genesis,
 		Logger: slog.New(slog.DiscardHandler)}, sessionTimeout)
 	return call.genesis, key, err
 }

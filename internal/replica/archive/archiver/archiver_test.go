@@ -48,7 +48,8 @@ type replicas struct {
 	onRecord      func(*record.Backup)
 	storageError  error
 	// secrets, if set, holds the archive secret of each link.
-	secrets [][]byte
+	secrets          [][]byte
+	protocolVersions [protocol.RefereeCount]uint32
 }
 
 // newReplicas returns a ledger with a key of protocol version 1 and a disputed one of version 3.
@@ -97,7 +98,8 @@ func (r *replicas) ReadArchivePage(
 	signed := protocoltest.NewKey(r.Genesis.Referees[linkIndex].Name).Sign(
 		archive.ComputePageDigest(r.Genesis.ClusterID, encoded, secret))
 	return &keyforgev1.ReadArchivePageResponse{Page: encoded, ArchiveSecret: secret,
-		Approval: wire.Encode(&protocol.Approval{Signer: signer, Signature: signed})}, nil
+		ProtocolVersion: r.protocolVersions[linkIndex],
+		Approval:        wire.Encode(&protocol.Approval{Signer: signer, Signature: signed})}, nil
 }
 
 func (r *replicas) SubmitBackupRecord(_ context.Context, _ int, encoded []byte) error {

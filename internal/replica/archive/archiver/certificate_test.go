@@ -33,7 +33,7 @@ func TestCertificateCommandIsRepeatedOnlyAfterItsTimeout(t *testing.T) {
 	for cause, isRepeated := range map[error]bool{errors.New("wrong PIN"): false, context.DeadlineExceeded: true} {
 		synctest.Test(t, func(t *testing.T) {
 			r := &failingCertificate{replicas: newReplicas(), cause: cause}
-			_, err := archiver.FetchSecret(t.Context(), archiver.Options{Replicas: r, Genesis: r.Genesis,
+			_, _, err := archiver.FetchSecret(t.Context(), archiver.Options{Replicas: r, Genesis: r.Genesis,
 				Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler)})
 			if !errors.Is(err, cause) || (r.requestCount > 1) != isRepeated ||
 				errors.Is(err, client.ErrUnavailable) != isRepeated {

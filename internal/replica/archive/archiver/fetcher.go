@@ -275,5 +275,5 @@ func (f *fetcher) callLink(ctx context.Context) (*servedPage, error) {
 	if err := verified.Authority.VerifyReplicaApprovals(1, digest, []protocol.Approval{approval}); err != nil {
 		return nil, fmt.Errorf("the signature of a page: %w", err)
 	}
-	return &servedPage{verified, approval.Signer}, f.secrets.addReport(approval.Signer, response.GetArchiveSecret())
+	return &servedPage{verified, approval.Signer}, f.secrets.addReport(approval.Signer, response)
 }

@@ -5,16 +5,18 @@ import (
 	"errors"
 	"fmt"
 
+	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
-// secretReport is what one replica has signed about the secret of archive.NewKey.
+// secretReport is what one replica has signed about the secret of archive.NewKey, and its protocol version.
 type secretReport struct {
 	isReported, isSet bool
 	secret            protocol.Secret
+	protocolVersion   protocol.Version
 }
 
 // secretReports holds each replica's latest report. A wrong secret would make the archive unreadable, so one replica's
@@ -26,8 +28,10 @@ type secretReports struct {
 }
 
 // addReport accepts an empty secret, which a replica has until it applies the selection of protocol version 6.
-func (r *secretReports) addReport(replica uint8, secret []byte) error {
-	report := secretReport{isReported: true, isSet: len(secret) > 0}
+func (r *secretReports) addReport(replica uint8, response *keyforgev1.ReadArchivePageResponse) error {
+	secret := response.GetArchiveSecret()
+	report := secretReport{isReported: true, isSet: len(secret) > 0,
+		protocolVersion: protocol.Version(response.GetProtocolVersion())}
 	copy(report.secret[:], secret)
 	if report.isSet && (len(secret) != len(report.secret) || r.expected != nil && report.secret != *r.expected) {
 		return errors.New("the replica reports another secret for the archive")
@@ -48,10 +52,10 @@ func (r *secretReports) findConfirmedSecret() (confirmed secretReport) {
 	return confirmed
 }
 
-// FetchSecret returns the secret of archive.NewKey that two replicas report, or nil before protocol version 6. It uses
-// Replicas, Genesis, Logger and Timeout, and waits without end if that is zero. If the only endpoint leads to one
-// replica, that one decides.
-func FetchSecret(ctx context.Context, options Options) (*protocol.Secret, error) {
+// FetchSecret returns the secret of archive.NewKey and the protocol version that two replicas report. The secret is nil
+// before version 6. It uses Replicas, Genesis, Logger and Timeout, and waits without end if that is zero. If the only
+// endpoint leads to one replica, that one decides.
+func FetchSecret(ctx context.Context, options Options) (*protocol.Secret, protocol.Version, error) {
 	if options.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("%w: no progress within %s: no two "+
@@ -66,7 +70,7 @@ func FetchSecret(ctx context.Context, options Options) (*protocol.Secret, error)
 		f.pageBytes = 1
 		page, err := f.requestPage(ctx)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		signers[page.replica] = true
 		report := f.secrets.findConfirmedSecret()
@@ -75,9 +79,9 @@ func FetchSecret(ctx context.Context, options Options) (*protocol.Secret, error)
 		}
 		switch {
 		case report.isSet:
-			return &report.secret, nil
+			return &report.secret, report.protocolVersion, nil
 		case report.isReported:
-			return nil, nil
+			return nil, report.protocolVersion, nil
 		case responseCount >= linkCount:
 			eventloop.SleepUnlessDone(ctx, pollInterval)
 		}

@@ -13,8 +13,24 @@ import (
 )
 
 func (r *replicas) fetchSecret(t *testing.T) (*protocol.Secret, error) {
-	return archiver.FetchSecret(t.Context(), archiver.Options{Replicas: r, Genesis: r.Genesis, Timeout: time.Minute,
-		Logger: slog.New(slog.DiscardHandler)})
+	secret, _, err := archiver.FetchSecret(t.Context(), r.newSecretOptions())
+	return secret, err
+}
+
+func (r *replicas) newSecretOptions() archiver.Options {
+	return archiver.Options{Replicas: r, Genesis: r.Genesis, Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func TestOneReplicaDoesNotDecideTheProtocolVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicas()
+		for _, r.protocolVersions = range [][protocol.RefereeCount]uint32{{7, 6, 6, 6, 6}, {6, 7, 7, 7, 7}} {
+			_, version, err := archiver.FetchSecret(t.Context(), r.newSecretOptions())
+			if uint32(version) != r.protocolVersions[1] || err != nil {
+				t.Errorf("the reports %v yield version %d with error %v", r.protocolVersions, version, err)
+			}
+		}
+	})
 }
 
 func TestOneReplicaNeitherReplacesNorWithholdsTheSecret(t *testing.T) {
