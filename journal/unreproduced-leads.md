@@ -11,6 +11,7 @@
 | `status` hides the keys beyond the tenth that block a retirement | By reading `formatExamples` | It prints the full count, and ends a shortened list with "and others" |
 | An offline recovery key cannot outrank a lost link | By reading `enrollSpendingKey` | Confirming the active key with the public recovery key asks for no signature, by design: every host repeats that command unattended. Enrolling a new spending key signs offline, and its link outranks the lost one |
 | A slow operator is recorded as lost after repeated reshares | Real processes, with five of 31 operators paused most of the time: 400 reshares of six keys beside 1,139 possession checks. Then eight reshares that a recovery lost and that were repeated while those five were paused, with 91 checks as they returned | No holder failed a check, and none was recorded as lost. A lookup follows a read barrier, silence is no failure, and the check of a superseded generation blames nobody. Slow links were not tried |
+| A flipped digit of an epoch's number in a key file registers an old secret as a new epoch | Real processes, with the number changed from 1 to 3 while the operator was stopped, and while it ran. `TestEveryChangedDigitIsDetected` changes every digit | The checksum covers the numbers, and every reader checks it. The stopped operator refused to start. The running one rewrote the file from memory, and its next epoch had a new secret |
 | A qualified dealer that poisons a reshare keeps its absent victims from their shares, or is not ejected | Real processes, with `poison-absent` changed to justify a reshare, and five absent members. Four runs on both curves, one with emptied disks and one with a further reshare before the return | The dealer qualified, and was ejected within a second of the victims' return. The key then passed `key check`, and was combined, from 21 holders that included all five. The testbed's own `poison-absent` still withholds that justification |
 
 The floods of `ShareConfirmation` and `LateHeader` are [fixed](bugs/query-burst-exhausts-replica-memory.md), and so is [the approval without a timeout](bugs/reshare-waits-for-approval-forever.md).
