@@ -181,7 +181,7 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 		return nil, err
 	}
 	if err := errors.Join(n.outbox.loadCulprits(), n.loadForks(), n.retention.loadProgress(), n.loadDelays(),
-		n.stream.loadCertification(), n.headers.restoreHeaders(), n.startWitness()); err != nil {
+		n.stream.loadCertification(), n.headers.restoreHeaders(), n.loadAccusations(), n.startWitness()); err != nil {
 		return nil, err
 	}
 	if err := n.loadRecoveries(); err != nil {

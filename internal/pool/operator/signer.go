@@ -20,7 +20,8 @@ func (n *Node) newSigner() *signing.Signer {
 	return signing.NewSigner(signing.SignerConfig{
 		Policy: n.newSpendingPolicy(), SigningKey: n.options.Keys.SigningKey, Loop: n.loop, Sender: n.options.Sender,
 		Random: n.options.Random, Logger: n.logger, FindShare: n.findSigningShare, FindCommittee: n.findCommittee,
-		IsEjected: n.isEjected, IsBusy: n.isBusy, OnECDSARun: n.options.OnECDSARun,
+		IsEjected: n.isEjected, IsOperator: n.isOperator, StoreAccusation: n.storeAccusation,
+		IsBusy: n.isBusy, OnECDSARun: n.options.OnECDSARun,
 	})
 }
 

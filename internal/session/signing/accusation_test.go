@@ -10,7 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/session/signing/signingtest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 )
 
 // convictDuringOutage lets the coordinator find an invalid partial signature of holder 0 while it reaches no replica.
@@ -36,21 +36,57 @@ func convictDuringOutage(f *ecdsaFixture, beforeReconnect func()) error {
 	return nil
 }
 
-func TestKnownIssueCoordinatorLosesEvidenceInACrash(t *testing.T) {
-	t.Run("control", func(t *testing.T) {
+func TestEvidenceOutlastsAnOutageAndACrashOfItsCoordinator(t *testing.T) {
+	t.Run("outage", func(t *testing.T) {
 		if err := convictDuringOutage(newECDSAFixture(t, 3, 2), func() {}); err != nil {
 			t.Error(err)
 		}
 	})
 	t.Run("crash", func(t *testing.T) {
 		f := newECDSAFixture(t, 3, 2)
-		knownissue.Bug{Name: "coordinator-loses-evidence"}.ExpectFailure(t, func() error {
-			return convictDuringOutage(f, func() {
-				// The timers of the crashed process remain in the shared loop.
-				discarding := senderFunc(func(signature.PublicKey, message.Message) {})
-				f.coordinator.sender, f.coordinator.config.Sender = discarding, discarding
-				f.coordinator = f.newCoordinator(0)
-			})
-		})
+		if err := convictDuringOutage(f, func() {
+			// The timers of the crashed process remain in the shared loop.
+			discarding := senderFunc(func(signature.PublicKey, message.Message) {})
+			f.coordinator.sender, f.coordinator.config.Sender = discarding, discarding
+			f.coordinator = f.newCoordinator(0)
+		}); err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+func TestHolderSubmitsOnlyValidEvidenceAgainstAnOperatorWithoutAVerdict(t *testing.T) {
+	f := newECDSAFixture(t, 3, 2)
+	if err := convictDuringOutage(f, func() {}); err != nil {
+		t.Fatal(err)
+	}
+	encoded := message.Append(nil, f.holders[1].processes[0].accuser.accusations[f.committee[0]].submission)
+	for name, edit := range map[string]func(*SignerConfig, *protocol.ECDSAEvidence){
+		"valid":  func(*SignerConfig, *protocol.ECDSAEvidence) {},
+		"forged": func(_ *SignerConfig, e *protocol.ECDSAEvidence) { e.Envelope.Signature[0]++ },
+		"ejected": func(c *SignerConfig, _ *protocol.ECDSAEvidence) {
+			c.IsEjected = func(signature.PublicKey) bool { return true }
+		},
+		"no operator": func(c *SignerConfig, _ *protocol.ECDSAEvidence) {
+			c.IsOperator = func(signature.PublicKey) bool { return false }
+		},
+	} {
+		config, sentCount := f.holders[2].config, 0
+		config.Sender = senderFunc(func(signature.PublicKey, message.Message) { sentCount++ })
+		isStored := false
+		config.StoreAccusation = func(_ signature.PublicKey, m message.SignerAccusation) { isStored = m != nil }
+		submission := protocoltest.Require(message.Decode(encoded)).(*message.ECDSAEvidenceSubmission)
+		edit(&config, &submission.Evidence)
+		signer := NewSigner(config)
+		for range 2 * maxRelayedEvidenceCount {
+			signer.HandleMessage(f.getCoordinatorKey(), submission)
+		}
+		runs := signer.runsByCoordinator[f.getCoordinatorKey()]
+		heldCount := runs.relayedEvidenceCount
+		if f.loop.Advance(time.Minute); sentCount > 0 != (name == "valid") || isStored != (name == "valid") ||
+			heldCount > maxRelayedEvidenceCount || runs.relayedEvidenceCount != 0 {
+			t.Errorf("%s: the holder has sent %d messages, stored: %t, held %d, and still holds %d", name, sentCount, isStored,
+				heldCount, runs.relayedEvidenceCount)
+		}
+	}
 }

@@ -43,7 +43,7 @@ type schemeRun interface {
 
 // NewCoordinator returns a coordinator without runs.
 func NewCoordinator(config CoordinatorConfig) *Coordinator {
-	c := &Coordinator{config: config, accuser: newAccuser(config.Genesis, config.Loop, config.Sender, config.Logger, nil)}
+	c := &Coordinator{config: config, accuser: newAccuser(config.Genesis, config.Loop, config.Sender, config.Logger)}
 	// NewLRU fails only for a size below 1.
 	c.runs, _ = simplelru.NewLRU(maxRunCount, func(_ message.RunID, r schemeRun) { r.stopRun() })
 	c.ecdsa = newECDSACoordinator(c)

@@ -45,7 +45,7 @@ func TestCoordinatorAcceptsNoSecondNonceWithoutAPartialSignature(t *testing.T) {
 func TestOnlyReplicasSettleEvidence(t *testing.T) {
 	f := newSignerFixture(t)
 	coordinator := f.newCoordinator()
-	coordinator.reportEvidence(new(message.SigningEvidenceSubmission))
+	coordinator.reportEvidence(new(message.SigningEvidenceSubmission), nil)
 	for _, sender := range []signature.PublicKey{f.genesis.Referees[1].Key, f.genesis.Referees[2].Key, {1}} {
 		coordinator.HandleMessage(sender, new(message.EvidenceSettled))
 	}

@@ -270,7 +270,7 @@ func (a *ecdsaAttempt) recordFaults(faults ...fault) {
 		a.faultPenalties.addPenalty(a.getKeyHolder(index), 1)
 		a.penalizeSigner(index, failureWeight)
 		if found.evidence != nil {
-			a.convictSigner(found.evidence)
+			a.convictSigner(found.evidence, a.holders)
 		}
 	}
 	if a.isCurrent() {

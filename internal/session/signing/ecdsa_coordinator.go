@@ -117,9 +117,9 @@ func (c *ecdsaCoordinator) handleLateAnswer(from signature.PublicKey, received m
 }
 
 // convictSigner takes verified evidence.
-func (c *ecdsaCoordinator) convictSigner(evidence *dkls.Evidence) {
+func (c *ecdsaCoordinator) convictSigner(evidence *dkls.Evidence, holders []signature.PublicKey) {
 	c.isConvicted[evidence.GetAccusedKey()] = true
-	c.reportEvidence(newECDSASubmission(evidence))
+	c.reportEvidence(newECDSASubmission(evidence), holders)
 }
 
 func (c *ecdsaCoordinator) relayExchange(from signature.PublicKey, received *message.SetupExchange) {

@@ -127,10 +127,12 @@ func (f *ecdsaFixture) addHolder(key *signature.PrivateKey, share group.Scalar) 
 				network.Send(to, m)
 			}
 		}),
-		FindShare:     func(_ []byte, _ protocol.SessionID, done func(Share)) { done(Share{index, share, f.pin}) },
-		FindCommittee: func(_ *protocol.SigningSession, done func([]signature.PublicKey)) { done(f.committee) },
-		IsEjected:     func(peer signature.PublicKey) bool { return false },
-		IsBusy:        func() bool { return true },
+		FindShare:       func(_ []byte, _ protocol.SessionID, done func(Share)) { done(Share{index, share, f.pin}) },
+		FindCommittee:   func(_ *protocol.SigningSession, done func([]signature.PublicKey)) { done(f.committee) },
+		IsEjected:       func(peer signature.PublicKey) bool { return false },
+		IsOperator:      func(peer signature.PublicKey) bool { return slices.Contains(f.committee, peer) },
+		StoreAccusation: func(signature.PublicKey, message.SignerAccusation) {},
+		IsBusy:          func() bool { return true },
 	}
 	h.processes, f.holders = []*Signer{NewSigner(h.config)}, append(f.holders, h)
 }

@@ -281,7 +281,7 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 		join.progressTimer.Stop()
 		if err == nil {
 			for _, evidence := range answer.Evidence {
-				s.accuser.reportEvidence(newECDSASubmission(evidence))
+				s.accuser.reportEvidence(newECDSASubmission(evidence), nil)
 			}
 		}
 		hasAdvanced := err == nil && request.Step != join.answeredStep

@@ -246,7 +246,7 @@ func (r *roastRun) verifyResponse(pending *roastAttempt, index protocol.Index, r
 		}
 	}, func() {
 		if evidence != nil {
-			r.reportEvidence(&message.SigningEvidenceSubmission{Evidence: *evidence})
+			r.reportEvidence(&message.SigningEvidenceSubmission{Evidence: *evidence}, r.Holders)
 		}
 		if err != nil {
 			r.endGracePeriod()

@@ -56,6 +56,10 @@ type SignerConfig struct {
 	FindCommittee func(session *protocol.SigningSession, done func([]signature.PublicKey))
 	// IsEjected reports whether the operator knows of a verdict against a signing key.
 	IsEjected func(signature.PublicKey) bool
+	// IsOperator reports whether the genesis or a known admission has a signing key.
+	IsOperator func(signature.PublicKey) bool
+	// StoreAccusation keeps evidence against culprit for Signer.RestoreAccusation, or deletes it if submission is nil.
+	StoreAccusation func(culprit signature.PublicKey, submission message.SignerAccusation)
 	// IsBusy, if set, reports whether the machine lacks idle processor time for setups that no signature needs yet.
 	IsBusy func() bool
 	// OnECDSARun, if set, is called inside the loop when the holder starts an authorized ECDSA run.
@@ -75,12 +79,12 @@ type Signer struct {
 	config            SignerConfig
 	runsByCoordinator map[signature.PublicKey]*coordinatorRuns
 	warningLimiter    *rate.Limiter
+	accuser           *accuser
+	workMeter         *fairshare.Meter
 
 	// The remaining fields serve ECDSA.
 	setups    *dkls.SetupCache
 	exchanger *setupExchanger
-	accuser   *accuser
-	workMeter *fairshare.Meter
 }
 
 type coordinatorRuns struct {
@@ -88,6 +92,8 @@ type coordinatorRuns struct {
 	countByAuthorization map[protocol.Digest]int
 	// startedJoins lists the ECDSA joins that are in an attempt, oldest first.
 	startedJoins []*ecdsaJoin
+	// relayedEvidenceCount counts the coordinator's evidence that awaits its verification.
+	relayedEvidenceCount int
 }
 
 // schemeSigner is a holder's part in the protocol of one authorized run.
@@ -117,8 +123,9 @@ func NewSigner(config SignerConfig) *Signer {
 	genesis := config.Authority.GetAuthority().Genesis
 	s := &Signer{config: config, runsByCoordinator: make(map[signature.PublicKey]*coordinatorRuns),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), setups: dkls.NewSetupCache(config.SigningKey),
-		accuser:   newAccuser(genesis, config.Loop, config.Sender, config.Logger, config.IsEjected),
+		accuser:   newAccuser(genesis, config.Loop, config.Sender, config.Logger),
 		workMeter: fairshare.NewMeter(ecdsaWorkLimits)}
+	s.accuser.isEjected, s.accuser.storeAccusation = config.IsEjected, config.StoreAccusation
 	s.exchanger = newSetupExchanger(s)
 	for _, coordinator := range genesis.Coordinators {
 		runs := &coordinatorRuns{countByAuthorization: make(map[protocol.Digest]int)}
@@ -175,6 +182,8 @@ func (s *Signer) HandleMessage(from signature.PublicKey, received message.Messag
 		}
 	case *message.SetupExchange:
 		s.exchanger.handleExchange(from, received)
+	case message.SignerAccusation:
+		s.handleRelayedEvidence(from, received)
 	default:
 		return false
 	}

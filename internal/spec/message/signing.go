@@ -151,8 +151,9 @@ func (m *PartialResponse) Transcode(c *wire.Codec) {
 // GetRunID implements RunMessage.
 func (m *PartialResponse) GetRunID() RunID { return m.Next.RunID }
 
-// SigningEvidenceSubmission goes from a coordinator to every replica. Each follower repeats it to the leader. A replica
-// whose ledger has a verdict against the signer responds to a coordinator with EvidenceSettled.
+// SigningEvidenceSubmission goes from a coordinator to every replica, and to holders, which repeat it to them if the
+// verdict is late. Each follower repeats it to the leader. A replica whose ledger has a verdict against the signer
+// responds to a coordinator with EvidenceSettled.
 type SigningEvidenceSubmission struct {
 	Evidence protocol.SigningEvidence
 }

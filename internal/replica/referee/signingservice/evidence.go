@@ -15,7 +15,7 @@ const (
 	evidenceRetryInterval = time.Second
 )
 
-// judge keeps valid evidence until its verdict is applied, because whoever found it keeps it only in memory.
+// judge keeps valid evidence until its verdict is applied, because a coordinator keeps it only in memory.
 type judge struct {
 	*Context
 	pendingCounts map[signature.PublicKey]int
@@ -28,11 +28,10 @@ func StartJudge(c *Context) {
 	j := &judge{c, make(map[signature.PublicKey]int), make(map[signature.PublicKey]bool)}
 	handleFROSTEvidence := func(from machine.Peer, m *message.SigningEvidenceSubmission) { j.handleEvidence(from, m) }
 	handleECDSAEvidence := func(from machine.Peer, m *message.ECDSAEvidenceSubmission) { j.handleEvidence(from, m) }
-	for _, role := range []machine.Role{machine.RoleCoordinator, machine.RoleReplica} {
+	for _, role := range []machine.Role{machine.RoleCoordinator, machine.RoleReplica, machine.RoleOperator} {
 		machine.HandleMessage(c, role, handleFROSTEvidence)
 		machine.HandleMessage(c, role, handleECDSAEvidence)
 	}
-	machine.HandleMessage(c, machine.RoleOperator, handleECDSAEvidence)
 }
 
 func (j *judge) handleEvidence(from machine.Peer, m message.SignerAccusation) {
