@@ -1,7 +1,5 @@
 # A cheat that an honest node has received is lost
 
-**Open.** There was no time for a fix.
-
 ## Found by
 
 A model that compared the documented limits with the promise that a cheating dealer is ejected.
@@ -20,12 +18,26 @@ The cheater stays in the pool. No key or signature is wrong. Each case repeats i
 2. `maxQueueLength` is per member and keeps the oldest, so one dealer can fill it for all.
 3. The coordinator's `accuser` keeps evidence only in memory, and sends it only to replicas (`signing/accusation.go`).
 
-## Fixes to try
+## Fix
 
-1. Store the dealing on three replicas, each of which audits it until the member responds.
-2. Give each dealer its own share of a member's queue. A dealer could still fill its own, so store dealings beyond it without queueing them in memory, or draw that dealer less often until its audits have drained.
-3. Also send the evidence to the run's holders, which can verify it and resubmit it from their outboxes. A coordinator then still needs no disk.
+1. If a member has not responded for 2 s, its dealings go to the next two connected replicas, which audit them too. Copying every dealing would triple what liars can cost. A first version copied whatever was unchecked after 2 s, and a test with a burst of 520 dealings showed that members which merely waited for their turn then caused copies of all. A copy hides no later dealing, because a compromised replica could mark the victim as done.
+2. A full queue still takes the dealings of every session that closed before it had been full for 30 s. The draw skips an absent member within seconds, so that member loses none, even if the dealer has saved up thousands. A share of the queue per dealer was rejected, because the dealer fills its own. Keeping the newest was too, because it then cheats first.
+3. The coordinator also sends the evidence to 11 other holders, of which two are honest, and to all if the verdict is late. A holder waits 3 s, so that it normally verifies nothing. It takes only evidence against an operator, because a coordinator can convict keys of its own without end. Holders now store such evidence, and also what they find themselves in an ECDSA attempt.
 
 ## Tests
 
-`TestKnownIssueUnusedDealingIsLostWithOneReplica`, `TestKnownIssueValidDealingsDisplaceTheAuditOfAnInvalidOne` and `TestKnownIssueCoordinatorLosesEvidenceInACrash`.
+`TestUnusedDealingOutlastsTheLossOfOneReplica`, `TestValidDealingsDoNotDisplaceTheAuditOfAnInvalidOne` and `TestEvidenceOutlastsAnOutageAndACrashOfItsCoordinator` were the expected failures. `TestDealingsOfEarlierSessionsNeverOverflowTheQueueOfAnAbsentMember`, `TestCopyOfACompromisedReplicaHidesNoDealing`, `TestHoldersConvictIfTheCoordinatorNeverReachesAReplica`, `TestHolderSubmitsOnlyValidEvidenceAgainstAnOperatorWithoutAVerdict` and `TestEvidenceAgainstASignerOutlastsACrashUntilItsVerdict` cover the rest.
+
+## Cost
+
+By counting, and not measured:
+
+- Members that respond cause no copy. One that does not causes at most 512 per replica, and then one per 10 s. Each costs two replicas 0.27 ms and 8 KB of disk, and the member two more checks when it returns.
+- A member that never responds makes a replica store 30 s more of dealings, once.
+- A coordinator sends each piece of evidence 11 more times.
+
+## What remains
+
+A member that stays in the draw, and checks fewer dealings than arrive, is not shown all. Dealers can cause that by exceeding the rate of the audits, or a worker's budgets. No design avoids it with bounded resources: only its recipient can tell an invalid share from a valid one, so among more dealings than can be sent or stored, any dropped one may be the cheat. A random linear combination would detect the cheat, but only the signed body convicts. Such a dealing is in no key, and has the effect of silence.
+
+A dealing has one holder until it is copied, which takes 2 s after its session has closed.

@@ -31,29 +31,44 @@ var peerLimits = fairshare.Limits{TotalRate: 0.1, PeerRate: 0.05, Burst: 2 * tim
 type collector struct {
 	*Context
 	sender *sender
-	meter  *fairshare.Meter
+	// dealerMeter admits late dealings, and replicaMeter copies.
+	dealerMeter, replicaMeter *fairshare.Meter
 	// sessions has a capacity that covers maxSessionAge, so that a repeated dealing causes no second audit.
 	sessions *simplelru.LRU[protocol.SessionID, *collectedSession]
 }
 
 type collectedSession struct {
-	// headers holds that of the first authentic dealing of each dealer.
-	headers []protocol.Header
+	headers []collectedHeader
 	// waiting holds those dealings until the session closes.
 	waiting []message.UncheckedDealing
 }
 
+// collectedHeader is that of the first authentic dealing of a dealer.
+type collectedHeader struct {
+	protocol.Header
+	// sources holds the indices, from 1, of the replicas that have supplied the dealing. A copy hides no later dealing,
+	// because a compromised replica can claim that the victim has checked it.
+	sources protocol.IndexSet
+}
+
 // Start starts the machine of every replica.
 func Start(context *Context) {
-	c := &collector{Context: context, sender: startSender(context), meter: fairshare.NewMeter(peerLimits)}
+	c := &collector{Context: context, sender: startSender(context), dealerMeter: fairshare.NewMeter(peerLimits),
+		replicaMeter: fairshare.NewMeter(peerLimits)}
 	// NewLRU fails only for a size below 1.
 	c.sessions, _ = simplelru.NewLRU[protocol.SessionID, *collectedSession](maxSessionAge, nil)
 	machine.HandleEvent(c, c.handleCommit)
 	machine.HandleEvent(c, func(event machine.LateDealingReceived) {
-		c.handleLateDealing(event.From, event.Response)
+		c.addMeteredDealings(event.From, c.ReplicaIndex, event.Response.SessionID,
+			[]message.UncheckedDealing{{Dealing: &event.Response.Dealing}})
 	})
 	machine.HandleWorkerMessage(c, func(_ machine.Peer, unused *message.UnusedDealings) {
-		c.addDealings(unused.SessionID, unused.Dealings, nil)
+		c.addDealings(c.ReplicaIndex, unused.SessionID, unused.Dealings, nil)
+	})
+	machine.HandleMessage(c, machine.RoleReplica, func(from machine.Peer, copies *message.UnusedDealings) {
+		if from.Index != c.ReplicaIndex {
+			c.addMeteredDealings(from, from.Index, copies.SessionID, copies.Dealings)
+		}
 	})
 	machine.HandleWorkerMessage(c, func(_ machine.Peer, report *message.WorkerReport) {
 		c.RecordMetric(sentMetric, int(report.AuditedDealingCount))
@@ -61,19 +76,28 @@ func Start(context *Context) {
 	})
 }
 
-func (c *collector) handleLateDealing(from machine.Peer, response *message.DealResponse) {
-	if !c.meter.AdmitWork(from.Key, lateDealingCost, c.Now()) {
-		c.RecordMetric(droppedMetric, 1)
+// addMeteredDealings takes dealings from a dealer or another replica.
+func (c *collector) addMeteredDealings(
+	from machine.Peer, source int, id protocol.SessionID, dealings []message.UncheckedDealing,
+) {
+	meter := c.dealerMeter
+	if source != c.ReplicaIndex {
+		meter = c.replicaMeter
+	}
+	if !meter.AdmitWork(from.Key, time.Duration(max(len(dealings), 1))*lateDealingCost, c.Now()) {
+		c.RecordMetric(droppedMetric, len(dealings))
 		return
 	}
-	id, dealings := response.SessionID, []message.UncheckedDealing{{Dealing: &response.Dealing}}
-	c.addDealings(id, dealings, func() {
-		c.Schedule(unknownSessionDelay, func() { c.addDealings(id, dealings, nil) })
+	c.addDealings(source, id, dealings, func() {
+		c.Schedule(unknownSessionDelay, func() { c.addDealings(source, id, dealings, nil) })
 	})
 }
 
-// addDealings takes dealings from any source. It calls onUnknown, unless that is nil, if the ledger lacks the session.
-func (c *collector) addDealings(id protocol.SessionID, dealings []message.UncheckedDealing, onUnknown func()) {
+// addDealings takes dealings that the replica with index source has received. It calls onUnknown, unless that is nil,
+// if the ledger lacks the session.
+func (c *collector) addDealings(
+	source int, id protocol.SessionID, dealings []message.UncheckedDealing, onUnknown func(),
+) {
 	if !c.sender.hasLedger {
 		return
 	}
@@ -86,23 +110,28 @@ func (c *collector) addDealings(id protocol.SessionID, dealings []message.Unchec
 		case result == nil && onUnknown != nil:
 			onUnknown()
 		case result != nil:
-			result.dealings = c.removeRepeated(result)
+			result.dealings, result.isCopy = c.removeRepeated(result, source), source != c.ReplicaIndex
 			c.handleInspection(result)
 		}
 	})
 }
 
-// removeRepeated returns the dealings of result that are their dealers' first in the session.
-func (c *collector) removeRepeated(result *inspection) (first []message.UncheckedDealing) {
+// removeRepeated returns the dealings of result that neither this replica nor source has supplied before.
+func (c *collector) removeRepeated(result *inspection, source int) (first []message.UncheckedDealing) {
+	ownIndex, sourceIndex := protocol.Index(c.ReplicaIndex+1), protocol.Index(source+1)
 	for _, unchecked := range result.dealings {
 		s, header := c.getSession(result.SessionID), unchecked.Dealing.Header
-		index := slices.IndexFunc(s.headers, func(known protocol.Header) bool { return known.Dealer == header.Dealer })
-		switch {
-		case index < 0:
+		index := slices.IndexFunc(s.headers, func(known collectedHeader) bool { return known.Dealer == header.Dealer })
+		if index < 0 {
 			header.Constant = slices.Clone(header.Constant) // The original keeps its whole message in memory.
-			s.headers, first = append(s.headers, header), append(first, unchecked)
-		case !s.headers[index].HasSameContent(&header):
-			result.evidence = append(result.evidence, result.NewEquivocationEvidence(s.headers[index], header))
+			index, s.headers = len(s.headers), append(s.headers, collectedHeader{Header: header})
+		}
+		switch known := &s.headers[index]; {
+		case !known.HasSameContent(&header):
+			result.evidence = append(result.evidence, result.NewEquivocationEvidence(known.Header, header))
+		case !known.sources.Contains(ownIndex) && !known.sources.Contains(sourceIndex):
+			known.sources.Add(sourceIndex)
+			first = append(first, unchecked)
 		}
 	}
 	return first

@@ -2,6 +2,7 @@ package dealingaudit_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func TestValidLateDealingIsAuditedOnceAndAForgedOneNever(t *testing.T) {
 
 // One replica gets all late dealings, and one member answers none of its requests.
 func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
-	const queueLength, keyCount = 512, 520
+	const queueLength, keyCount, overflowCount = 512, 520, 3
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	silent, replica := c.Genesis.Operators[1].SigningKey, c.Followers[0]
 	isSilent := true
@@ -76,9 +77,13 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 		if refereetest.HasType[*message.DealResponse](m) && m.Delay > time.Second {
 			m.To = replica.GetIdentityKey()
 		}
-		return isSilent && m.From == silent && refereetest.HasType[*message.DealingAuditResponse](m)
+		return isSilent && m.From == silent && refereetest.HasType[*message.DealingAuditResponse](m) ||
+			refereetest.HasType[*message.UnusedDealings](m) && m.From == replica.GetIdentityKey() && m.To != m.From
 	})
 	for index := range keyCount {
+		if index == queueLength+overflowCount { // The queue has been full for 30 s after this.
+			c.Loop.Advance(40 * time.Second)
+		}
 		c.StartCreate(c.Leader, fmt.Sprint(index))
 		c.Loop.Advance(50 * time.Millisecond)
 	}
@@ -95,10 +100,20 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 	}
 	c.RequireEqual("the sessions that a correct member has audited", countResponses(2), keyCount)
 	c.RequireEqual("the sessions that the silent member was sent", countResponses(1), 1)
-	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"), keyCount-queueLength)
+	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"),
+		keyCount-queueLength-overflowCount)
+	copyCount := 0
+	for _, m := range c.Sent {
+		if refereetest.HasType[*message.UnusedDealings](m) && m.IsDropped {
+			copyCount++
+		}
+	}
+	if copyCount < 2*queueLength || copyCount > 2*(queueLength+overflowCount) {
+		t.Errorf("the replica has sent %d copies, expected two of each stored dealing", copyCount)
+	}
 	isSilent = false
 	c.Loop.Advance(70 * time.Second)
-	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), queueLength)
+	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), queueLength+overflowCount)
 }
 
 func TestMemberWithoutTheEpochKeepsOnlyItsLatestAudits(t *testing.T) {
@@ -122,5 +137,6 @@ func TestMemberWithoutTheEpochKeepsOnlyItsLatestAudits(t *testing.T) {
 	c.Intercept, c.Sent = nil, nil
 	c.RestartOperator(1)
 	c.Loop.Advance(20 * time.Second)
+	c.Sent = slices.DeleteFunc(c.Sent, func(m *refereetest.Message) bool { return m.From != replica.GetIdentityKey() })
 	c.RequireEqual("the requests after its restart", countRequests(c), queueLength)
 }

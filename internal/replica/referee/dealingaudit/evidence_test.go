@@ -1,6 +1,7 @@
 package dealingaudit_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,7 +86,8 @@ func TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored(t *testing.T) {
 	c.Loop.Advance(2 * time.Minute)
 	var sessionIDs []protocol.SessionID
 	for _, m := range c.Sent {
-		if answer, isAnswer := m.Content.(*message.DealingAuditResponse); isAnswer && m.From == victim.SigningKey {
+		if answer, isAnswer := m.Content.(*message.DealingAuditResponse); isAnswer && m.From == victim.SigningKey &&
+			m.To == replica {
 			sessionIDs = append(sessionIDs, answer.SessionID)
 		}
 	}
@@ -95,6 +97,73 @@ func TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored(t *testing.T) {
 	c.RequireEqual("the verdicts before the restore", len(c.Leader.GetView().Registry.Verdicts), 0)
 
 	c.KeyFiles[victim.Name].Epochs = append(originalEpochs, c.KeyFiles[victim.Name].Epochs...)
+	c.RestartOperator(1)
+	waitForEjection(c)
+}
+
+// The dealer sends its dealing late. Before that, another replica copies it, and omits the victim from the audit.
+func TestCopyOfACompromisedReplicaHidesNoDealing(t *testing.T) {
+	for name, isLaterCopy := range map[string]bool{"from the dealer": false, "from an honest replica": true} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			session, response := withholdDealing(c, "vault")
+			response = corruptShare(c, session, *response, 1)
+			replica, silent := c.Followers[0].GetIdentityKey(), c.Genesis.Operators[2].SigningKey
+			c.Intercept = func(m *refereetest.Message) {
+				m.IsDropped = m.To == silent && refereetest.HasType[*message.DealingAuditRequest](m)
+			}
+			sendCopy := func(from int, member protocol.OperatorID) {
+				checkedBy := session.GetAllIndices()
+				checkedBy.Remove(protocol.FindIndex(session.Members, c.Genesis.Operators[member].SigningKey))
+				c.SendMessage(c.Followers[from].GetIdentityKey(), replica, &message.UnusedDealings{SessionID: session.SessionID,
+					Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing, CheckedBy: checkedBy}}})
+			}
+			sendCopy(1, 2)
+			c.Loop.Advance(5 * time.Second)
+			c.RequireEqual("the stored dealings", c.GetMetric(c.Followers[0], "referee_unused_dealings_total"), 1)
+			c.RequireEqual("the verdict count", len(c.Leader.GetView().Registry.Verdicts), 0)
+			if isLaterCopy {
+				sendCopy(2, 1)
+			} else {
+				c.SendMessage(c.Genesis.Operators[0].SigningKey, replica, response)
+			}
+			waitForEjection(c)
+		})
+	}
+}
+
+// The sessions precede the victim's absence, and so the dealer can send any number of dealings during it.
+func TestDealingsOfEarlierSessionsNeverOverflowTheQueueOfAnAbsentMember(t *testing.T) {
+	const validCount = 520
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	dealer, victim := c.Genesis.Operators[0].SigningKey, c.Genesis.Operators[1].SigningKey
+	session, response := withholdDealing(c, "vault")
+	var withheld []*message.DealResponse
+	c.Intercept = func(m *refereetest.Message) {
+		if sent, isResponse := m.Content.(*message.DealResponse); isResponse && m.From == dealer {
+			withheld, m.IsDropped = append(withheld, sent), true
+		}
+	}
+	for index := range validCount {
+		c.StartCreate(c.Leader, fmt.Sprint(index))
+		c.Loop.Advance(50 * time.Millisecond)
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.To == victim && refereetest.HasType[*message.DealingAuditRequest](m)
+	}
+	for _, valid := range withheld {
+		c.SendMessage(dealer, c.Followers[0].GetIdentityKey(), valid)
+	}
+	c.Loop.Advance(2 * time.Minute)
+	c.RequireEqual("the stored dealings", c.GetMetric(c.Followers[0], "referee_unused_dealings_total"), validCount)
+	if copyCount := c.GetMetric(c.Followers[1], "referee_unused_dealings_total"); copyCount > 513 {
+		t.Errorf("another replica has stored %d copies for one member, expected at most 513", copyCount)
+	}
+	c.SendMessage(dealer, c.Followers[0].GetIdentityKey(), corruptShare(c, session, *response, 1))
+	c.Loop.Advance(5 * time.Second)
+	c.RequireEqual("the verdict count", len(c.Leader.GetView().Registry.Verdicts), 0)
+	c.Intercept = nil
 	c.RestartOperator(1)
 	waitForEjection(c)
 }

@@ -22,6 +22,8 @@ type inspection struct {
 	evidence []*protocol.Evidence
 	// emptyRequest is the encoded result of buildEmptyRequest, if the session is closed and dealings is not empty.
 	emptyRequest []byte
+	// isCopy is set if another replica has stored the dealings.
+	isCopy bool
 	// expiredCount counts the dealings of a session that is pruned or older than maxSessionAge.
 	expiredCount int
 }

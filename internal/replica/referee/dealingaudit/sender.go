@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -15,9 +17,11 @@ import (
 )
 
 const (
-	// maxQueueLength bounds the dealings that wait for one member. The oldest stay, so a member that never responds
-	// causes no further writes, and displaces nothing of another member.
+	// Once maxQueueLength dealings have waited for one member for overflowPeriod, it is not shown those of later
+	// sessions. The draw skips an absent member much sooner, so only one that stays without responding loses any. That
+	// one then causes no further writes, and displaces nothing of another member.
 	maxQueueLength = 512
+	overflowPeriod = 30 * time.Second
 	// A request delays the replica's next one by requestInterval, plus dealingInterval per dealing: 5 MB a second.
 	requestInterval = 1500 * time.Microsecond
 	dealingInterval = 500 * time.Microsecond
@@ -41,8 +45,10 @@ type sender struct {
 	hasLedger bool
 	// queues is nil until the stored audits are loaded.
 	queues map[protocol.OperatorID]*memberQueue
-	// auditCounts holds the number of stored dealings of each session.
-	auditCounts map[protocol.SessionID]int
+	// sessionAudits holds the stored dealings of each session.
+	sessionAudits map[protocol.SessionID][]*audit
+	// copyLimiters is keyed by member.
+	copyLimiters map[protocol.OperatorID]*rate.Limiter
 	// due lists the queues whose next request is due.
 	due []*memberQueue
 	// isBusy is set while a request is read, and for the interval after it.
@@ -58,10 +64,21 @@ type memberQueue struct {
 	isDue      bool
 	retryDelay time.Duration
 	retryTimer eventloop.Timer
+	// responseTime is that of the latest audit that the member has completed.
+	responseTime time.Duration
+	// overflowTimer is set while audits has maxQueueLength elements. It sets endIndex to the ledger's size.
+	overflowTimer eventloop.Timer
+	// endIndex, unless it is 0, bounds the closeIndex of the audits that can be added.
+	endIndex uint64
+}
+
+func (q *memberQueue) acceptsSession(closeIndex uint64) bool {
+	return q == nil || q.endIndex == 0 || closeIndex < q.endIndex
 }
 
 func startSender(c *Context) *sender {
-	s := &sender{Context: c, auditCounts: make(map[protocol.SessionID]int)}
+	s := &sender{Context: c, sessionAudits: make(map[protocol.SessionID][]*audit),
+		copyLimiters: make(map[protocol.OperatorID]*rate.Limiter)}
 	machine.HandleEvent(c, s.handleLedger)
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role != machine.RoleOperator {
@@ -86,15 +103,15 @@ func (s *sender) handleLedger(event machine.LedgerReplaced) {
 			return
 		}
 		for _, stored := range audits {
-			s.enqueueAudit(stored)
+			s.sessionAudits[stored.sessionID] = append(s.sessionAudits[stored.sessionID], stored)
+			s.enqueueAudit(stored, stored.members)
 		}
 	}
 	s.sendNextRequest()
 }
 
-func (s *sender) enqueueAudit(added *audit) {
-	s.auditCounts[added.sessionID]++
-	for _, operator := range added.members {
+func (s *sender) enqueueAudit(added *audit, members []protocol.OperatorID) {
+	for _, operator := range members {
 		q := s.queues[operator]
 		if q == nil {
 			q = &memberQueue{operator: operator}
@@ -103,43 +120,79 @@ func (s *sender) enqueueAudit(added *audit) {
 		if q.audits = append(q.audits, added); len(q.audits) == 1 && !q.isDue {
 			q.retryDelay, q.isDue, s.due = 0, true, append(s.due, q)
 		}
+		s.updateOverflow(q)
+	}
+}
+
+func (s *sender) updateOverflow(q *memberQueue) {
+	if len(q.audits) < maxQueueLength {
+		eventloop.StopTimer(q.overflowTimer)
+		q.overflowTimer, q.endIndex = nil, 0
+	} else if q.overflowTimer == nil {
+		q.overflowTimer = s.Schedule(overflowPeriod, func() {
+			q.endIndex = s.GetView().GetSize()
+			s.Logger.Warn("a member checks too few unused dealings, and is not shown later ones", "operator", q.operator)
+		})
 	}
 }
 
 // storeDealings takes the inspection of a closed session.
 func (s *sender) storeDealings(result *inspection) {
-	registry, batch := s.GetView().GetRegistry(), s.Store.NewBatch()
-	earlierCount := s.auditCounts[result.SessionID]
+	registry, batch, id := s.GetView().GetRegistry(), s.Store.NewBatch(), result.SessionID
+	var originals []originalDealing
 	for _, unchecked := range result.dealings {
-		added := &audit{sessionID: result.SessionID, closeIndex: result.closeIndex, dealer: unchecked.Dealing.Header.Dealer}
-		dealer, isTruncated := result.GetDealer(added.dealer), false
-		if registry.IsEjected(dealer.SigningKey) {
+		dealer := unchecked.Dealing.Header.Dealer
+		if registry.IsEjected(result.GetDealer(dealer).SigningKey) {
 			continue
 		}
-		for index := range (result.GetAllIndices() &^ unchecked.CheckedBy).All() {
-			switch operator := result.GetMember(index).Operator; {
-			case operator == dealer.Operator || s.isRemoved(operator):
-			case s.queues[operator] != nil && len(s.queues[operator].audits) >= maxQueueLength:
-				isTruncated = true
-			default:
-				added.members = append(added.members, operator)
-			}
+		position := slices.IndexFunc(s.sessionAudits[id], func(a *audit) bool { return a.dealer == dealer })
+		target := &audit{sessionID: id, closeIndex: result.closeIndex, dealer: dealer}
+		if position >= 0 { // Another replica has sent a copy, which may name fewer members.
+			target = s.sessionAudits[id][position]
 		}
-		if isTruncated {
-			s.RecordMetric(droppedMetric, 1)
+		members := s.selectMembers(result, unchecked.CheckedBy, target)
+		if len(members) == 0 {
+			continue
 		}
-		if len(added.members) > 0 {
-			batch.Set(added.buildKey(dealingPrefix), wire.Encode(storedDealing{unchecked.Dealing}))
-			added.writeRow(batch)
-			s.enqueueAudit(added)
+		if len(s.sessionAudits[id]) == 0 {
+			batch.Set(buildRequestKey(id), result.emptyRequest)
+		}
+		if position < 0 {
+			s.sessionAudits[id] = append(s.sessionAudits[id], target)
+			batch.Set(target.buildKey(dealingPrefix), wire.Encode(storedDealing{unchecked.Dealing}))
 			s.RecordMetric(storedMetric, 1)
 		}
-	}
-	if s.auditCounts[result.SessionID] > earlierCount {
-		batch.Set(buildRequestKey(result.SessionID), result.emptyRequest)
+		target.members = append(target.members, members...)
+		target.writeRow(batch)
+		s.enqueueAudit(target, members)
+		if !result.isCopy {
+			originals = append(originals, originalDealing{unchecked.Dealing, target, result.GetAllIndices()})
+		}
 	}
 	s.commitBatch(batch)
+	s.scheduleCopies(result.Members, originals)
 	s.sendNextRequest()
+}
+
+// selectMembers returns the members outside checkedBy that target lacks, and whose queues accept it.
+func (s *sender) selectMembers(
+	result *inspection, checkedBy protocol.IndexSet, target *audit,
+) (members []protocol.OperatorID) {
+	isTruncated := false
+	for index := range (result.GetAllIndices() &^ checkedBy).All() {
+		switch operator := result.GetMember(index).Operator; {
+		case operator == result.GetDealer(target.dealer).Operator || s.isRemoved(operator) ||
+			slices.Contains(target.members, operator):
+		case !s.queues[operator].acceptsSession(result.closeIndex):
+			isTruncated = true
+		default:
+			members = append(members, operator)
+		}
+	}
+	if isTruncated {
+		s.RecordMetric(droppedMetric, 1)
+	}
+	return members
 }
 
 func (s *sender) commitBatch(batch kv.Batch) {
@@ -194,6 +247,7 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 		return
 	}
 	batch := s.Store.NewBatch()
+	q.responseTime = s.Now()
 	q.audits = slices.DeleteFunc(q.audits, func(a *audit) bool {
 		if !isSelected(a) {
 			return false
@@ -201,7 +255,7 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 		a.members = slices.DeleteFunc(a.members, func(member protocol.OperatorID) bool { return member == q.operator })
 		a.writeRow(batch)
 		if len(a.members) == 0 {
-			s.releaseSession(a.sessionID, batch)
+			s.releaseAudit(a, batch)
 		}
 		return true
 	})
@@ -212,17 +266,20 @@ func (s *sender) removeAudits(q *memberQueue, isSelected func(*audit) bool) {
 	s.resetRetry(q)
 }
 
-// releaseSession deletes the request of a session together with its last dealing.
-func (s *sender) releaseSession(id protocol.SessionID, writer kv.Writer) {
-	if s.auditCounts[id]--; s.auditCounts[id] == 0 {
-		delete(s.auditCounts, id)
+// releaseAudit deletes the request of a session together with its last dealing.
+func (s *sender) releaseAudit(released *audit, writer kv.Writer) {
+	id := released.sessionID
+	s.sessionAudits[id] = slices.DeleteFunc(s.sessionAudits[id], func(a *audit) bool { return a == released })
+	if len(s.sessionAudits[id]) == 0 {
+		delete(s.sessionAudits, id)
 		writer.Delete(buildRequestKey(id))
 	}
 }
 
-// resetRetry makes the request of q due at once.
+// resetRetry follows a change of q, and makes its request due at once.
 func (s *sender) resetRetry(q *memberQueue) {
 	q.retryDelay = 0
+	s.updateOverflow(q)
 	s.markDue(q)
 }
 

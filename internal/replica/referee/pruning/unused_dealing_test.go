@@ -50,7 +50,7 @@ func TestStoredDealingEjectsAfterItsSessionIsPruned(t *testing.T) {
 		t.Run(fmt.Sprint("restart=", restarts), func(t *testing.T) {
 			c, _ := startCluster(t, 4, false)
 			sendLateInvalidDealing(c, 5*time.Second)
-			c.RequireEqual("the stored dealings", sumMetric(c, "referee_unused_dealings_total"), 1)
+			c.RequireEqual("the stored dealings, with their two copies", sumMetric(c, "referee_unused_dealings_total"), 3)
 			reshareKey(c, 2)
 			c.TakeBackup()
 			requireStoredGenerations(c, 0, 3)

@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var errCheaterRemains = errors.New("the dealer of an invalid share is not ejected 30 s after its victim has returned")
@@ -39,7 +38,7 @@ func (r *invalidShareRun) failReplica(isHolder bool, fault func(*invalidShareRun
 	return nil
 }
 
-func TestKnownIssueUnusedDealingIsLostWithOneReplica(t *testing.T) {
+func TestUnusedDealingOutlastsTheLossOfOneReplica(t *testing.T) {
 	for name, fault := range map[string]func(*invalidShareRun, int){
 		"empty disk": func(r *invalidShareRun, index int) { r.ReplaceDisk(index) },
 		"stays down": func(r *invalidShareRun, index int) { r.Replicas[index].Stop() },
@@ -50,9 +49,7 @@ func TestKnownIssueUnusedDealingIsLostWithOneReplica(t *testing.T) {
 		})
 		t.Run(name, func(t *testing.T) {
 			r := startAbsentVictimRun(t)
-			knownissue.Bug{Name: "unused-dealing-has-one-holder"}.ExpectFailure(t, func() error {
-				return r.failReplica(true, fault)
-			})
+			r.RequireSuccess(r.failReplica(true, fault))
 		})
 	}
 }
@@ -98,7 +95,7 @@ func cheatAfterLateDealings(c *refereetest.Cluster, validCount int) error {
 	return nil
 }
 
-func TestKnownIssueValidDealingsDisplaceTheAuditOfAnInvalidOne(t *testing.T) {
+func TestValidDealingsDoNotDisplaceTheAuditOfAnInvalidOne(t *testing.T) {
 	const queueLength = 512
 	t.Run("control", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
@@ -106,8 +103,6 @@ func TestKnownIssueValidDealingsDisplaceTheAuditOfAnInvalidOne(t *testing.T) {
 	})
 	t.Run("full queue", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		knownissue.Bug{Name: "full-audit-queue-hides-a-cheat"}.ExpectFailure(t, func() error {
-			return cheatAfterLateDealings(c, queueLength)
-		})
+		c.RequireSuccess(cheatAfterLateDealings(c, queueLength))
 	})
 }
