@@ -46,6 +46,8 @@ type headerStore struct {
 	hasRow map[protocol.Digest]bool
 	// isDeleting marks the contexts whose deletion awaits a sync of the database.
 	isDeleting map[protocol.Digest]bool
+	// auditedCount is the number of the next auditedHeader.
+	auditedCount uint64
 }
 
 // restoreHeaders opens the log, and gives the member all stored headers.
@@ -80,7 +82,7 @@ func (h *headerStore) restoreHeaders() error {
 			n.member.RestoreLateHeader(stored.late)
 			return true, nil
 		})
-	return errors.Join(sessionErr, lateErr)
+	return errors.Join(sessionErr, lateErr, h.restoreAuditedHeaders())
 }
 
 // writeRow sets key to value, or deletes it if value is nil.

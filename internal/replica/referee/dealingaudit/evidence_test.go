@@ -65,6 +65,20 @@ func TestDifferentLateDealingsAtTwoReplicasEjectTheirDealer(t *testing.T) {
 	waitForEjection(c)
 }
 
+func TestDifferentLateDealingsEjectTheirDealerAcrossARestartOfAllMembers(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	session, response := withholdDealing(c, "vault")
+	dealer := c.Genesis.Operators[0].SigningKey
+	c.SendMessage(dealer, c.Followers[0].GetIdentityKey(), response)
+	c.Loop.Advance(10 * time.Second)
+	for id := range c.Genesis.Operators {
+		c.RestartOperator(protocol.OperatorID(id))
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.SendMessage(dealer, c.Followers[1].GetIdentityKey(), corruptShare(c, session, *response, 0))
+	waitForEjection(c)
+}
+
 // The audit of the second session must not wait for that of the first.
 func TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})

@@ -15,13 +15,14 @@ import (
 // auditLimits are separate from suspectLimits, so that no number of unused dealings delays a session.
 var auditLimits = fairshare.Limits{TotalRate: 0.1, PeerRate: 0.05, Burst: time.Second}
 
-// maxAuditedHeaderCount bounds the memory of auditedHeaders, at about 5 MB.
-const maxAuditedHeaderCount = 1 << 14
+// MaxAuditedHeaderCount bounds the memory of auditedHeaders, at about 5 MB.
+const MaxAuditedHeaderCount = 1 << 14
 
 // auditedHeaders holds the authentic headers of the latest audited dealings. Replicas do not compare theirs, so only a
 // member sees that a dealer has sent different late dealings to different replicas.
 type auditedHeaders struct {
 	*simplelru.LRU[auditedDealer, protocol.Header]
+	store HeaderStore
 }
 
 type auditedDealer struct {
@@ -29,10 +30,10 @@ type auditedDealer struct {
 	index   protocol.Index
 }
 
-func newAuditedHeaders() *auditedHeaders {
+func newAuditedHeaders(store HeaderStore) *auditedHeaders {
 	// NewLRU fails only for a size below 1.
-	headers, _ := simplelru.NewLRU[auditedDealer, protocol.Header](maxAuditedHeaderCount, nil)
-	return &auditedHeaders{headers}
+	headers, _ := simplelru.NewLRU[auditedDealer, protocol.Header](MaxAuditedHeaderCount, nil)
+	return &auditedHeaders{headers, store}
 }
 
 // compareHeader stores the first authentic header of a dealer, and returns evidence for each different one.
@@ -46,7 +47,13 @@ func (a *auditedHeaders) compareHeader(session *protocol.Session, header protoco
 	}
 	header.Constant = slices.Clone(header.Constant) // The original keeps its whole message in memory.
 	a.Add(dealer, header)
+	a.store.PutAuditedHeader(session.Context, header)
 	return nil
+}
+
+// RestoreAuditedHeader takes what an earlier process has passed to PutAuditedHeader, oldest first.
+func (m *Member) RestoreAuditedHeader(context protocol.Digest, header protocol.Header) {
+	m.auditedHeaders.Add(auditedDealer{context, header.Dealer}, header)
 }
 
 // handleAuditRequest reports the offenses in dealings that are in no key. It keeps only their headers. The replica

@@ -130,7 +130,7 @@ func New(config Config) *Member {
 	return &Member{config: config, verifier: protocol.NewCredentialVerifier(config.Authority), sessions: sessions,
 		replayFilter: newReplayFilter(), meter: fairshare.NewMeter(suspectLimits),
 		auditMeter:     fairshare.NewMeter(auditLimits),
-		auditedHeaders: newAuditedHeaders(),
+		auditedHeaders: newAuditedHeaders(config.HeaderStore),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningBurst), lateHeaders: lateHeaderQueue{loop: config.Loop,
 			host: config.Host, store: config.HeaderStore}}
 }

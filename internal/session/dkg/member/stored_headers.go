@@ -17,6 +17,8 @@ type HeaderStore interface {
 	DeleteSessionHeaders(context protocol.Digest)
 	PutLateHeader(late *message.LateHeader)
 	DeleteLateHeader(id message.HeaderID)
+	// PutAuditedHeader keeps the latest MaxAuditedHeaderCount headers. A crash may lose the last seconds' headers.
+	PutAuditedHeader(context protocol.Digest, header protocol.Header)
 }
 
 // discardingStore is the HeaderStore of a member without a disk.
@@ -26,6 +28,7 @@ func (discardingStore) PutSessionHeaders(protocol.Digest, []protocol.Header) {}
 func (discardingStore) DeleteSessionHeaders(protocol.Digest)                 {}
 func (discardingStore) PutLateHeader(*message.LateHeader)                    {}
 func (discardingStore) DeleteLateHeader(message.HeaderID)                    {}
+func (discardingStore) PutAuditedHeader(protocol.Digest, protocol.Header)    {}
 
 // restoredSession holds the headers of a session that no message has named since the restart.
 type restoredSession struct {
