@@ -54,6 +54,7 @@ func mutateValue(random *rand.Rand, target any) {
 	case kind == reflect.Bool:
 		field.SetBool(!field.Bool())
 	case (field.Type() == reflect.TypeFor[*protocol.SignedDescriptor]() ||
+		field.Type() == reflect.TypeFor[*protocol.Dealing]() ||
 		field.Type() == reflect.TypeFor[*protocol.DisputeRecord]()) && !field.IsNil(): // No decoder leaves these nil.
 		field.Elem().SetZero()
 	case kind != reflect.Slice && kind != reflect.Array || field.Len() == 0 || random.IntN(4) == 0:
