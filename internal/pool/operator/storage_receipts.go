@@ -6,7 +6,7 @@ import (
 )
 
 // sendStorageReceipt syncs the new keys' shares among derivations, for which clients wait, and then tells every
-// replica: through its worker, if the rate is so high that a worker has sent the batch. It reports whether there is any.
+// replica. If a worker has sent the batch, it tells their workers instead. It reports whether there is any such key.
 func (n *Node) sendStorageReceipt(derivations []*derivation) bool {
 	receipt := new(message.ShareStorageReceipt)
 	for _, d := range derivations {
