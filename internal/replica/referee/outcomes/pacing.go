@@ -10,16 +10,20 @@ const (
 	// The interval between batches grows with the pool, so that all streams together need at most 2,000 a second.
 	batchIntervalPerOperator = 500 * time.Microsecond
 	// A client waits for the members of a new key. So the interval before such a batch is 0 up to minPacedKeyRate new
-	// keys a second, and grows to that of other batches at maxPacedKeyRate, or at maxBusyKeyRate in a busy cluster.
+	// keys a second, and grows to newKeyInterval at maxPacedKeyRate, or at maxBusyKeyRate in a busy cluster.
+	newKeyInterval  = 200 * time.Millisecond
 	minPacedKeyRate = 20
-	maxPacedKeyRate = 500
+	maxPacedKeyRate = 220
 	maxBusyKeyRate  = 100
 )
 
 // computeBatchInterval returns the time from a batch with all outcomes to the stream's next one.
 func (c *Context) computeBatchInterval() time.Duration {
-	poolSize := len(c.GetView().GetRegistry().Operators)
-	return max(message.MinOutcomeBatchInterval, time.Duration(poolSize)*batchIntervalPerOperator)
+	return max(message.MinOutcomeBatchInterval, c.computePoolInterval())
+}
+
+func (c *Context) computePoolInterval() time.Duration {
+	return time.Duration(len(c.GetView().GetRegistry().Operators)) * batchIntervalPerOperator
 }
 
 // computeNewKeyInterval is computeBatchInterval for a next batch that has a new key.
@@ -29,5 +33,6 @@ func (c *Context) computeNewKeyInterval() time.Duration {
 		maxRate = maxBusyKeyRate
 	}
 	rate := min(max(c.GetNewKeyRate(), minPacedKeyRate), maxRate)
-	return c.computeBatchInterval() * time.Duration(rate-minPacedKeyRate) / time.Duration(maxRate-minPacedKeyRate)
+	fullInterval := max(newKeyInterval, c.computePoolInterval())
+	return fullInterval * time.Duration(rate-minPacedKeyRate) / time.Duration(maxRate-minPacedKeyRate)
 }
