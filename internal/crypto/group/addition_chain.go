@@ -31,8 +31,8 @@ func CombineRowsByScalars(g Group, weights []Scalar, rows [][]Point) []Point {
 	for i, weight := range weights {
 		negations[i].Negate(weight)
 	}
-	integers, signedRows, areShort := convertScalars(weights), slices.Clone(rows), true
-	for i, negation := range convertScalars(negations) {
+	integers, signedRows, areShort := listIntegers(g, weights), slices.Clone(rows), true
+	for i, negation := range listIntegers(g, negations) {
 		if negation.isBelow(&integers[i]) {
 			integers[i], signedRows[i] = negation, newPoints(g, len(rows[i]))
 			for column, point := range rows[i] {
@@ -77,25 +77,6 @@ func combineRows(g Group, integers []uint256, rows [][]Point) []Point {
 		}
 	}
 	return sums
-}
-
-func convertScalar(s Scalar) (integer uint256) {
-	if secp, isSecp := s.(*secpScalar); isSecp {
-		return loadLimbs((*[ScalarSize]byte)(secp.value.Bytes()))
-	}
-	encoded := getEdwardsScalar(s).Bytes()
-	for limb := range integer {
-		integer[limb] = binary.LittleEndian.Uint64(encoded[8*limb:])
-	}
-	return integer
-}
-
-func convertScalars(scalars []Scalar) []uint256 {
-	integers := make([]uint256, len(scalars))
-	for i, scalar := range scalars {
-		integers[i] = convertScalar(scalar)
-	}
-	return integers
 }
 
 // generateAdditionChain uses the method of Bos and Coster: for the two largest weights a >= b, it rewrites aP + bQ as
@@ -144,7 +125,7 @@ func sortByWeight(order []int, weights []uint256) {
 	}
 }
 
-// uint256 is a public integer, least significant limb first.
+// uint256 is an integer, least significant limb first.
 type uint256 [4]uint64
 
 func (a *uint256) isBelow(b *uint256) bool {
@@ -161,6 +142,13 @@ func (a *uint256) subtractValue(b *uint256) {
 	for limb := range a {
 		a[limb], borrow = bits.Sub64(a[limb], b[limb], borrow)
 	}
+}
+
+func (a *uint256) appendLittleEndian(dst []byte) []byte {
+	for _, limb := range a {
+		dst = binary.LittleEndian.AppendUint64(dst, limb)
+	}
+	return dst
 }
 
 func (a *uint256) setBit(position int) { a[position/64] |= 1 << (position % 64) }

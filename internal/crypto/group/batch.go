@@ -4,19 +4,9 @@ import "slices"
 
 // NewScalars returns count zeros, in two allocations.
 func NewScalars(g Group, count int) []Scalar {
-	if g.GetID() == Ed25519 {
-		return newScalars[edwardsScalar](count)
-	}
-	return newScalars[secpScalar](count)
-}
-
-func newScalars[T any, P interface {
-	*T
-	Scalar
-}](count int) []Scalar {
-	values, scalars := make([]T, count), make([]Scalar, count)
+	values, scalars, id := make([]scalar, count), make([]Scalar, count), g.GetID()
 	for i := range scalars {
-		scalars[i] = P(&values[i])
+		values[i].id, scalars[i] = id, &values[i]
 	}
 	return scalars
 }

@@ -48,6 +48,9 @@ func BenchmarkOperations(b *testing.B) {
 		rows := slices.Collect(slices.Chunk(decoded, 21))
 		runBenchmarkCases(b, g.GetID().String()+"/", []benchmarkCase{
 			{"MultiplyMany62", func() { g.MultiplyMany(manyScalars[:62], manyPoints[:62]) }},
+			{"MultiplyMany31And31Weights", func() {
+				g.MultiplyMany(slices.Concat(scalars, DrawWeights(g, 31)), decoded[:62])
+			}},
 			{"MultiplyMany100", func() { g.MultiplyMany(manyScalars[:100], manyPoints[:100]) }},
 			{"MultiplyMany189", func() { g.MultiplyMany(manyScalars[:189], manyPoints[:189]) }},
 			{"MultiplyMany441", func() { g.MultiplyMany(manyScalars[:441], manyPoints[:441]) }},

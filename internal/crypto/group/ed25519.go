@@ -1,7 +1,6 @@
 package group
 
 import (
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voiscalar "github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
@@ -13,19 +12,10 @@ import (
 // subgroup check (journal/point-encoding.md).
 type edwardsGroup struct{}
 
-type edwardsScalar struct {
-	redacted
-	value edwards25519.Scalar
-}
-
 // cofactorBits is the logarithm of the cofactor.
 const cofactorBits = 3
 
-var inverseCofactor = func() *edwardsScalar {
-	inverse := new(edwardsScalar)
-	inverse.Invert(inverse.SetUint64(8))
-	return inverse
-}()
+var inverseCofactor = edwardsGroup{}.NewScalar().Invert(edwardsGroup{}.NewScalar().SetUint64(1 << cofactorBits))
 
 // smallOrderEncodings holds the eight wire encodings of the identity.
 var smallOrderEncodings = func() (encodings []curve.CompressedEdwardsY) {
@@ -47,11 +37,11 @@ func isSmallOrderEncoding(encoded []byte) bool {
 
 func (edwardsGroup) GetID() ID         { return Ed25519 }
 func (edwardsGroup) GetPointSize() int { return edwardsPointSize }
-func (edwardsGroup) NewScalar() Scalar { return new(edwardsScalar) }
+func (edwardsGroup) NewScalar() Scalar { return &scalar{id: Ed25519} }
 func (edwardsGroup) NewPoint() Point   { return new(edwardsIdentity) }
 
 func (edwardsGroup) DecodeScalar(encoded []byte) (Scalar, error) {
-	return decodeScalar(new(edwardsScalar), encoded)
+	return decodeScalar(&scalar{id: Ed25519}, encoded)
 }
 
 func (edwardsGroup) DecodePoint(encoded []byte) (Point, error) {
@@ -81,7 +71,9 @@ func (g edwardsGroup) DecodePublicPoint(encoded []byte) (Point, error) {
 	return point, nil
 }
 
-func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar { return SetReduced(new(edwardsScalar), wide) }
+func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar {
+	return SetReduced(&scalar{id: Ed25519}, wide)
+}
 
 // minBucketPointCount is the size from which the library's method of Pippenger is faster than that of Straus.
 const minBucketPointCount = 400
@@ -93,7 +85,7 @@ func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 	convertedScalars, scalarPointers := make([]voiscalar.Scalar, len(scalars)), make([]*voiscalar.Scalar, len(scalars))
 	convertedPoints, pointPointers := make([]curve.EdwardsPoint, len(points)), make([]*curve.EdwardsPoint, len(points))
 	for i, p := range points {
-		scalarPointers[i] = convertEdwardsScalar(&convertedScalars[i], getEdwardsScalar(scalars[i]))
+		scalarPointers[i] = convertEdwardsScalar(&convertedScalars[i], getInteger(Ed25519, scalars[i]))
 		pointPointers[i] = getEdwardsPoint(p).storeLibraryPoint(&convertedPoints[i])
 	}
 	return new(edwardsPoint).setLibraryPoint(new(curve.EdwardsPoint).MultiscalarMulVartime(scalarPointers, pointPointers))
@@ -128,52 +120,12 @@ func (t edwardsTable) storeProduct(dst *edwardsPoint, s Scalar) *edwardsPoint {
 	return dst.setLibraryPoint(new(curve.EdwardsPoint).MulBasepoint(t.multiples, divideByCofactor(&quotient, s)))
 }
 
-func getEdwardsScalar(s Scalar) *edwards25519.Scalar { return &s.(*edwardsScalar).value }
-
-// convertEdwardsScalar copies a scalar of the library with the faster scalar
-// arithmetic into the type of the library with the faster point arithmetic.
-func convertEdwardsScalar(dst *voiscalar.Scalar, s *edwards25519.Scalar) *voiscalar.Scalar {
-	_, _ = dst.SetBits(s.Bytes()) // fails only for a length other than 32
+// convertEdwardsScalar copies value into the type of the library that multiplies points.
+func convertEdwardsScalar(dst *voiscalar.Scalar, value *uint256) *voiscalar.Scalar {
+	var encoded [ScalarSize]byte
+	_, _ = dst.SetBits(value.appendLittleEndian(encoded[:0])) // fails only for a length other than 32
 	return dst
 }
-
-func (s *edwardsScalar) Set(a Scalar) Scalar {
-	s.value.Set(getEdwardsScalar(a))
-	return s
-}
-
-func (s *edwardsScalar) SetUint64(value uint64) Scalar { return SetUint128(s, 0, value) }
-
-func (s *edwardsScalar) Add(a, b Scalar) Scalar {
-	s.value.Add(getEdwardsScalar(a), getEdwardsScalar(b))
-	return s
-}
-
-func (s *edwardsScalar) Subtract(a, b Scalar) Scalar {
-	s.value.Subtract(getEdwardsScalar(a), getEdwardsScalar(b))
-	return s
-}
-
-func (s *edwardsScalar) Multiply(a, b Scalar) Scalar {
-	s.value.Multiply(getEdwardsScalar(a), getEdwardsScalar(b))
-	return s
-}
-
-func (s *edwardsScalar) Negate(a Scalar) Scalar {
-	s.value.Negate(getEdwardsScalar(a))
-	return s
-}
-
-func (s *edwardsScalar) Invert(a Scalar) Scalar {
-	s.value.Invert(getEdwardsScalar(a))
-	return s
-}
-
-func (s *edwardsScalar) Equal(b Scalar) bool      { return s.value.Equal(getEdwardsScalar(b)) == 1 }
-func (s *edwardsScalar) IsZero() bool             { return s.value.Equal(edwards25519.NewScalar()) == 1 }
-func (s *edwardsScalar) Append(dst []byte) []byte { return append(dst, s.value.Bytes()...) }
-
-func (s *edwardsScalar) AppendLittleEndian(dst []byte) []byte { return s.Append(dst) }
 
 // Multiply removes the torsion component of p by computing (s/8) * (8p).
 // Otherwise the wire encoding of the product would reveal s modulo 8 to
@@ -189,6 +141,7 @@ func (v *edwardsPoint) MultiplyBase(s Scalar) Point {
 }
 
 func divideByCofactor(dst *voiscalar.Scalar, s Scalar) *voiscalar.Scalar {
-	var quotient edwards25519.Scalar
-	return convertEdwardsScalar(dst, quotient.Multiply(getEdwardsScalar(s), &inverseCofactor.value))
+	var quotient uint256
+	scalarFields[Ed25519].multiplyIntegers(&quotient, getInteger(Ed25519, s), getInteger(Ed25519, inverseCofactor))
+	return convertEdwardsScalar(dst, &quotient)
 }

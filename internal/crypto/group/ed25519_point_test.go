@@ -175,7 +175,7 @@ func TestEdwardsSumsMatchTheLibrary(t *testing.T) {
 				scalars[i] = DrawWeights(g, 1)[0]
 			}
 			prepared[i] = NewPreparedPoint(points[i])
-			referenceScalars[i], referencePoints[i] = getEdwardsScalar(scalars[i]), convertToReference(t, points[i])
+			referenceScalars[i], referencePoints[i] = convertToEdwardsScalar(scalars[i]), convertToReference(t, points[i])
 		}
 		expected := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(referenceScalars, referencePoints)
 		split := random.IntN(count + 1)

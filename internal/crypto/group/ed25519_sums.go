@@ -130,10 +130,10 @@ func SumPreparedProducts(scalars []Scalar, points []Point, preparedScalars []Sca
 	s := getEdwardsSum(len(points) * oddMultipleCount)
 	defer s.releaseSum()
 	for index, point := range points {
-		s.addProduct(new(convertScalar(scalars[index])), getEdwardsPoint(point))
+		s.addProduct(getInteger(Ed25519, scalars[index]), getEdwardsPoint(point))
 	}
 	for index, point := range prepared {
-		s.addPreparedProduct(new(convertScalar(preparedScalars[index])), point)
+		s.addPreparedProduct(getInteger(Ed25519, preparedScalars[index]), point)
 	}
 	return s.storeTotal(new(edwardsPoint))
 }

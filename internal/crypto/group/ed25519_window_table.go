@@ -84,7 +84,7 @@ func NewPublicTable(p Point) *PublicTable {
 // AddMultiple adds s times the table's point to sum.
 func (t *PublicTable) AddMultiple(sum Point, s Scalar) {
 	var value multiplier
-	copy(value[1:], getEdwardsScalar(s).Bytes())
+	getInteger(Ed25519, s).appendLittleEndian(value[:1])
 	// The table is rarely in the cache, and the loads of a separate loop overlap.
 	var selected [edwardsScalarBits/publicDigitBits + 1]nielsPoint
 	for window := range selected {

@@ -235,7 +235,7 @@ func decodeReferencePoint(g Group, encoded []byte) (isWire, isPublic bool) {
 		new(edwards25519.Point).MultByCofactor(point).Equal(identity) == 1 {
 		return false, false
 	}
-	minusOne := getEdwardsScalar(g.NewScalar().Negate(g.NewScalar().SetUint64(1)))
+	minusOne := convertToEdwardsScalar(g.NewScalar().Negate(g.NewScalar().SetUint64(1)))
 	product := new(edwards25519.Point).ScalarMult(minusOne, point)
 	return true, product.Add(product, point).Equal(identity) == 1
 }

@@ -25,8 +25,8 @@ func TestRandomCombinationHasTheReturnedWeights(t *testing.T) {
 	})
 }
 
-// 2,000 weights of 48 bits repeat with a probability of 2^-27, and every bit is set in one of them.
-func TestRandomWeightsAreFreshAndUseEveryBit(t *testing.T) {
+// 2,000 weights of 48 bits repeat with a probability of 2^-27.
+func TestRandomWeightsAreFresh(t *testing.T) {
 	for _, g := range allGroups {
 		seen := make(map[string]bool)
 		for range 100 {
@@ -39,15 +39,6 @@ func TestRandomWeightsAreFreshAndUseEveryBit(t *testing.T) {
 			t.Errorf("%v: 2,000 weights have %d values", g.GetID(), len(seen))
 		}
 	}
-	for _, bitCount := range []int{rowWeightBits / 2, rowWeightBits, termWeightBits} {
-		var union uint64
-		for _, integer := range drawIntegers(100, bitCount) {
-			union |= integer[0]
-		}
-		if union != 1<<bitCount-1 {
-			t.Errorf("integers of %d bits use the bits %x", bitCount, union)
-		}
-	}
 }
 
 func (w sparseWeights) countElements() *big.Int {
@@ -56,7 +47,7 @@ func (w sparseWeights) countElements() *big.Int {
 }
 
 func TestSparseWeightsHaveTheDocumentedNumberOfValues(t *testing.T) {
-	for set, bitCount := range map[sparseWeights]int{edwardsRowWeights: rowWeightBits,
+	for set, bitCount := range map[sparseWeights]int{rowWeights[Ed25519]: rowWeightBits,
 		termWeights[Ed25519]: termWeightBits, termWeights[Secp256k1]: termWeightBits} {
 		if set.countElements().BitLen() <= bitCount || set.length >= edwardsScalarBits {
 			t.Errorf("%+v has %v elements, expected at least 2^%d below every group's order", set, set.countElements(),
@@ -96,4 +87,48 @@ func TestSparseWeightsAreUniform(t *testing.T) {
 				elementCount)
 		}
 	}
+}
+
+// The weights with three digits at 8 positions are 4,320 different scalars. Each is expected 40 times, and the limits
+// are missed with a probability below 2^-35.
+func TestUnitWeightsAreDistinctAndUniform(t *testing.T) {
+	countElements := func(w sparseWeights) *big.Int {
+		count := new(big.Int).Exp(big.NewInt(2*unitExponentCount), big.NewInt(int64(w.digitCount)), nil)
+		return count.Mul(count, new(big.Int).Binomial(int64(w.length-w.digitCount+1), int64(w.digitCount)))
+	}
+	if set := rowWeights[Secp256k1]; countElements(set).BitLen() <= rowWeightBits {
+		t.Errorf("%+v has %v elements, expected at least 2^%d", set, countElements(set), rowWeightBits)
+	}
+	set, counts, s := sparseWeights{digitCount: 3, length: 8}, make(map[uint256]int), Secp256k1Group.NewScalar()
+	elementCount := int(countElements(set).Int64())
+	for _, weight := range set.drawUnitWeights(40 * elementCount) {
+		weight.storeScalar(s)
+		counts[*getInteger(Secp256k1, s)]++
+	}
+	for integer, count := range counts {
+		if len(counts) != elementCount || count > 105 {
+			t.Fatalf("%x occurs %d times among %d values, expected about 40 among %d", integer, count, len(counts),
+				elementCount)
+		}
+	}
+}
+
+// Equal and opposite rows and their images, at few positions, reach each exceptional case of both kinds of addition.
+func TestUnitRowsHandleEqualAndOppositePoints(t *testing.T) {
+	g := Secp256k1Group
+	rapid.Check(t, func(t *rapid.T) {
+		weights := sparseWeights{digitCount: 2, length: 3}.drawUnitWeights(rapid.IntRange(1, 6).Draw(t, "rowCount"))
+		rows, expected, s := make([][]Point, len(weights)), NewScalars(g, 40), g.NewScalar()
+		for i, weight := range weights {
+			weight.storeScalar(s)
+			for _, sum := range expected {
+				logarithm := g.NewScalar().SetUint64(rapid.Uint64Range(0, 2).Draw(t, "logarithm"))
+				rows[i] = append(rows[i], g.NewPoint().MultiplyBase(logarithm))
+				sum.Add(sum, logarithm.Multiply(logarithm, s))
+			}
+		}
+		for column, sum := range combineUnitRows(weights, rows) {
+			requireLogarithm(t, g, "combineUnitRows", sum, expected[column])
+		}
+	})
 }

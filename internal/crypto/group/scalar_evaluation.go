@@ -1,9 +1,6 @@
 package group
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "math/bits"
 
 // wideInteger is an integer of 512 bits, least significant limb first.
 type wideInteger [8]uint64
@@ -12,22 +9,23 @@ type wideInteger [8]uint64
 // It applies Horner's rule to plain integers, and reduces them only before they can overflow. Its running time depends
 // only on count and on the number of coefficients.
 func TabulateScalars(g Group, coefficients []Scalar, count int) []Scalar {
-	integers, values := convertScalars(coefficients), NewScalars(g, count)
+	integers, values, field := listIntegers(g, coefficients), NewScalars(g, count), &scalarFields[g.GetID()]
 	defer clear(integers)
 	for index, value := range values {
 		// A step keeps the sum below 2^(256 + factorBits * stepCount), because the factor is below 2^factorBits.
 		factor, stepCount := uint64(index+1), 0
 		maxStepCount := 8 * ScalarSize / bits.Len64(factor)
 		var sum wideInteger
+		reduced := getInteger(g.GetID(), value)
 		for degree := len(integers) - 1; degree >= 0; degree-- {
 			if stepCount == maxStepCount {
-				reduced := convertScalars([]Scalar{sum.reduceInteger(g, value)})[0]
+				field.reduceInteger(reduced, &sum)
 				sum, stepCount = wideInteger{reduced[0], reduced[1], reduced[2], reduced[3]}, 0
 			}
 			sum.multiplyAdd(factor, &integers[degree])
 			stepCount++
 		}
-		sum.reduceInteger(g, value)
+		field.reduceInteger(reduced, &sum)
 	}
 	return values
 }
@@ -55,18 +53,4 @@ func (n *wideInteger) multiplyAdd(factor uint64, addend *uint256) {
 	n[5], carry = bits.Add64(t1, h0, carry)
 	n[6], carry = bits.Add64(t2, h1, carry)
 	n[7], _ = bits.Add64(t3, h2, carry)
-}
-
-// reduceInteger stores n modulo the order of g in dst, and returns dst.
-func (n *wideInteger) reduceInteger(g Group, dst Scalar) Scalar {
-	var encoded [64]byte
-	isBigEndian := g.GetID() == Secp256k1
-	for index, limb := range n {
-		if isBigEndian {
-			binary.BigEndian.PutUint64(encoded[len(encoded)-8*(index+1):], limb)
-		} else {
-			binary.LittleEndian.PutUint64(encoded[8*index:], limb)
-		}
-	}
-	return SetReduced(dst, &encoded)
 }

@@ -43,17 +43,26 @@ func (p *affinePoint) convertToProjective() secpPoint {
 // normalizePoints shares one inversion among the points that need one (Montgomery's trick). A decoded point does not.
 // The running time depends only on which points have a z of 0 or 1.
 func normalizePoints(points []Point) []affinePoint {
-	affine, product, needsInversion := make([]affinePoint, len(points)), fieldElement{1}, false
+	affine := make([]affinePoint, len(points))
+	storeNormalizedPoints(affine, points)
+	return affine
+}
+
+// storeNormalizedPoints is normalizePoints that stores the results in affine.
+func storeNormalizedPoints(affine []affinePoint, points []Point) {
+	product, needsInversion := fieldElement{1}, false
 	for i, point := range points {
 		if p := getSecpPoint(point); p.z.isOne() {
 			affine[i] = affinePoint{p.x, p.y}
-		} else if !p.z.isZero() {
+		} else if p.z.isZero() {
+			affine[i] = affinePoint{}
+		} else {
 			affine[i].x, needsInversion = product, true
 			product.multiplyElements(&product, &p.z)
 		}
 	}
 	if !needsInversion {
-		return affine
+		return
 	}
 	var inverse fieldElement
 	product.invertElement(&product)
@@ -65,7 +74,6 @@ func normalizePoints(points []Point) []affinePoint {
 			affine[i].y.multiplyElements(&p.y, &inverse)
 		}
 	}
-	return affine
 }
 
 // appendSecpPoints runs in constant time, except for the identity, which has no hint, and for decoded points. The hints

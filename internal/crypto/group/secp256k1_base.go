@@ -29,13 +29,13 @@ const (
 type secpBaseTable struct {
 	affineWindows
 	// The digits of k are 2d - (2^baseDigitBits - 1) for the digits d of (k + offset) * half.
-	offset, half secpScalar
+	offset, half Scalar
 }
 
 var getSecpBaseTable = sync.OnceValue(func() *secpBaseTable {
 	g, table, base := secpGroup{}, new(secpBaseTable), new(secpGenerator)
 	var multiples []Point
-	table.offset.SetUint64(1)
+	table.offset = g.NewScalar().SetUint64(1)
 	for range baseWindowCount {
 		double := g.NewPoint().Add(base, base)
 		multiples = append(multiples, g.NewPoint().Set(base))
@@ -43,11 +43,11 @@ var getSecpBaseTable = sync.OnceValue(func() *secpBaseTable {
 			multiples = append(multiples, g.NewPoint().Add(multiples[len(multiples)-1], double))
 		}
 		base.MultiplyByPowerOfTwo(baseDigitBits, base)
-		table.offset.Multiply(&table.offset, g.NewScalar().SetUint64(1<<baseDigitBits))
+		table.offset.Multiply(table.offset, g.NewScalar().SetUint64(1<<baseDigitBits))
 	}
 	table.affineWindows = newAffineWindows(multiples, baseWindowSize)
-	table.offset.Subtract(&table.offset, g.NewScalar().SetUint64(1))
-	table.half.Invert(g.NewScalar().SetUint64(2))
+	table.offset.Subtract(table.offset, g.NewScalar().SetUint64(1))
+	table.half = g.NewScalar().Invert(g.NewScalar().SetUint64(2))
 	return table
 })
 
@@ -55,9 +55,11 @@ var getSecpBaseTable = sync.OnceValue(func() *secpBaseTable {
 type baseDigits [ScalarSize + 4]byte
 
 func (t *secpBaseTable) recodeScalar(digits *baseDigits, s Scalar) {
-	var recoded secpScalar
-	recoded.value.Add(getSecpScalar(s), &t.offset.value).Multiply(&recoded.value, &t.half.value)
-	recoded.AppendLittleEndian(digits[:0])
+	var recoded uint256
+	field := &scalarFields[Secp256k1]
+	field.addIntegers(&recoded, getInteger(Secp256k1, s), getInteger(Secp256k1, t.offset))
+	field.multiplyIntegers(&recoded, &recoded, getInteger(Secp256k1, t.half))
+	recoded.appendLittleEndian(digits[:0])
 }
 
 // selectTerm stores the point of one window. The sum over all windows is the recoded scalar times the generator.

@@ -15,33 +15,131 @@ const (
 	publicBaseDigitBits = 8
 )
 
-// nafTerm is digit times the point with pointIndex. The digit is odd.
-type nafTerm struct{ pointIndex, digit int32 }
+// nafTerm is a point or its negation.
+type nafTerm struct {
+	point      *affinePoint
+	isNegative bool
+}
 
-// sumSecpProducts implements MultiplyMany by the method of Straus. It first sums the terms of each bit position, which
-// are independent of the other positions and so fill affine batches.
-func sumSecpProducts(weights []uint256, points []Point) Point {
-	batch := getAffineBatch()
+// secpSum is the memory of sumSecpProducts.
+type secpSum struct {
+	// terms holds those of each bit position. Position p sums them into partials[starts[p]:starts[p+1]].
+	terms    [positionCount][]nafTerm
+	starts   [positionCount + 1]int
+	partials []affinePoint
+	// multiples holds, for each point with a dense scalar, its odd multiples and then their images under secpBeta.
+	multiples [][2][oddMultipleCount]affinePoint
+}
+
+// secpSumPool holds sums without terms.
+var secpSumPool = sync.Pool{New: func() any { return new(secpSum) }}
+
+// sumSecpProducts implements MultiplyMany by the method of Straus, on the halves of splitScalar. It first sums the terms
+// of each bit position, which are independent of the other positions and so fill affine batches.
+func sumSecpProducts(scalars []Scalar, points []Point) Point {
+	batch, s := getAffineBatch(), secpSumPool.Get().(*secpSum)
 	defer affineBatchPool.Put(batch)
-	multiples, terms := tabulateOddMultiples(batch, normalizePoints(points)), listNAFTerms(weights)
-	sums := make([]affinePoint, len(terms))
-	for round, isDone := 0, false; !isDone; round++ {
-		isDone = true
-		for position := range terms {
-			if round >= len(terms[position]) {
-				continue
+	defer secpSumPool.Put(s)
+	s.listTerms(batch, scalars, normalizePoints(points))
+	s.sumPositions(batch)
+	var total jacobianPoint
+	for position := positionCount - 1; position >= 0; position-- {
+		if !total.z.isZero() {
+			total.MultiplyByPowerOfTwo(1, &total)
+		}
+		if len(s.terms[position]) > 0 {
+			total.Add(&total, new(s.partials[s.starts[position]].convertToJacobian()))
+			s.terms[position] = s.terms[position][:0]
+		}
+	}
+	return total.convertToPoint()
+}
+
+// listTerms overwrites points.
+func (s *secpSum) listTerms(batch *affineBatch, scalars []Scalar, points []affinePoint) {
+	s.multiples = slices.Grow(s.multiples[:0], len(points))
+	var doubles []*affinePoint
+	for index := range points {
+		weight := getInteger(Secp256k1, scalars[index])
+		if weight.isSparse() {
+			s.appendTerms(weight, false, points[index:], plainNAFWidth)
+			continue
+		}
+		s.multiples, doubles = s.multiples[:len(s.multiples)+1], append(doubles, &points[index])
+		multiples := &s.multiples[len(s.multiples)-1]
+		if multiples[0][0] = points[index]; weight[2]|weight[3] == 0 {
+			s.appendTerms(weight, false, multiples[0][:], nafWidth)
+			continue
+		}
+		magnitudes, isNegative := splitMagnitudes(scalars[index])
+		for half := range magnitudes {
+			s.appendTerms(new(uint256(loadLimbs(&magnitudes[half]))), isNegative[half] == 1, multiples[half][:], nafWidth)
+		}
+	}
+	s.tabulateOddMultiples(batch, doubles)
+}
+
+func (s *secpSum) appendTerms(weight *uint256, isNegative bool, multiples []affinePoint, width int) {
+	for position, digit := range enumerateNAFDigits(weight, width) {
+		s.terms[position] = append(s.terms[position], nafTerm{&multiples[max(digit, -digit)/2], digit < 0 != isNegative})
+	}
+}
+
+// tabulateOddMultiples completes s.multiples. steps holds a copy of the point of each, which it overwrites. A round adds
+// twice the known multiples' count times the point to each of them.
+func (s *secpSum) tabulateOddMultiples(batch *affineBatch, steps []*affinePoint) {
+	for _, step := range steps {
+		batch.addPoint(step, step)
+	}
+	batch.flushAdditions()
+	for knownCount := 1; knownCount < oddMultipleCount; knownCount *= 2 {
+		for index, step := range steps {
+			plain := &s.multiples[index][0]
+			for known := range knownCount {
+				plain[knownCount+known] = plain[known]
+				batch.addPoint(&plain[knownCount+known], step)
 			}
-			term := terms[position][round]
-			batch.addSignedPoint(&sums[position], &multiples[max(term.digit, -term.digit)/2][term.pointIndex], term.digit < 0)
-			isDone = false
+			if 2*knownCount < oddMultipleCount {
+				batch.addPoint(step, step)
+			}
 		}
 		batch.flushAdditions()
 	}
-	var total jacobianPoint
-	for _, sum := range slices.Backward(sums) {
-		total.MultiplyByPowerOfTwo(1, &total).Add(&total, new(sum.convertToJacobian()))
+	for index := range s.multiples {
+		plain, mapped := &s.multiples[index][0], &s.multiples[index][1]
+		for i := range plain {
+			mapped[i].x.multiplyElements(&plain[i].x, &secpBeta)
+			mapped[i].y = plain[i].y
+		}
 	}
-	return total.convertToPoint()
+}
+
+// sumPositions leaves the sum of each position's terms in its first partial. It adds pairs, so that a few rounds with
+// full batches suffice.
+func (s *secpSum) sumPositions(batch *affineBatch) {
+	maxCount := 0
+	for position, terms := range s.terms {
+		s.starts[position+1], maxCount = s.starts[position]+(len(terms)+1)/2, max(maxCount, (len(terms)+1)/2)
+	}
+	s.partials = resizeBuffer(s.partials, s.starts[positionCount])
+	for position, terms := range s.terms {
+		for index, term := range terms {
+			if partial := &s.partials[s.starts[position]+index/2]; index%2 == 1 {
+				batch.addSignedPoint(partial, term.point, term.isNegative)
+			} else if *partial = *term.point; term.isNegative {
+				partial.y.negateElement(&partial.y)
+			}
+		}
+	}
+	batch.flushAdditions()
+	for stride := 1; stride < maxCount; stride *= 2 {
+		for position := range s.terms {
+			for index := s.starts[position]; index+stride < s.starts[position+1]; index += 2 * stride {
+				batch.addPoint(&s.partials[index], &s.partials[index+stride])
+			}
+		}
+		batch.flushAdditions()
+	}
 }
 
 // sumFewSecpProducts implements MultiplyMany below minAffinePointCount. Doublings then dominate, and the endomorphism
@@ -116,49 +214,14 @@ func multiplySecpBasePublic(scalars []Scalar) []Point {
 	return convertToProjectivePoints(sums)
 }
 
-// tabulateOddMultiples returns (2i + 1) * points[j] at [i][j].
-func tabulateOddMultiples(batch *affineBatch, points []affinePoint) (multiples [oddMultipleCount][]affinePoint) {
-	addVectors := func(left, right []affinePoint) []affinePoint {
-		sums := slices.Clone(left)
-		for j := range sums {
-			batch.addPoint(&sums[j], &right[j])
-		}
-		batch.flushAdditions()
-		return sums
-	}
-	doubles := addVectors(points, points)
-	multiples[0] = points
-	for i := 1; i < oddMultipleCount; i++ {
-		multiples[i] = addVectors(multiples[i-1], doubles)
-	}
-	return multiples
-}
-
-// listNAFTerms returns the nonzero digits of the weights' non-adjacent forms by bit position, up to the highest one.
-func listNAFTerms(weights []uint256) [][]nafTerm {
-	terms, usedCount := make([][]nafTerm, positionCount), 0
-	expectedLength := len(weights)/nafWidth + 4
-	storage := make([]nafTerm, positionCount*expectedLength)
-	for position := range terms {
-		terms[position] = storage[position*expectedLength:][:0:expectedLength]
-	}
-	for index := range weights {
-		for position, digit := range enumerateNAFDigits(&weights[index], nafWidth) {
-			terms[position] = append(terms[position], nafTerm{int32(index), int32(digit)})
-			usedCount = max(usedCount, position+1)
-		}
-	}
-	return terms[:usedCount]
-}
-
-// loadAffineRows returns the first len(rows[0]) points of each row, with room for as many further rows and one more.
+// loadAffineRows returns the first len(rows[0]) points of each row, with room for one more row.
 func loadAffineRows(rows [][]Point) [][]affinePoint {
 	columnCount := len(rows[0])
 	points := make([]Point, 0, len(rows)*columnCount)
 	for _, row := range rows {
 		points = append(points, row[:columnCount]...)
 	}
-	affine, registers := normalizePoints(points), make([][]affinePoint, len(rows), 2*len(rows)+1)
+	affine, registers := normalizePoints(points), make([][]affinePoint, len(rows), len(rows)+1)
 	for i := range registers {
 		registers[i] = affine[i*columnCount:][:columnCount]
 	}

@@ -2,13 +2,11 @@ package group
 
 import (
 	"bytes"
-	"math"
 	"math/big"
 	"slices"
 	"testing"
 
 	"gitlab.com/yawning/secp256k1-voi"
-	"pgregory.net/rapid"
 )
 
 // convertToLibrary uses only the library's field, and panics for a point that is not on the curve.
@@ -39,7 +37,7 @@ func isLibraryPoint(actual Point, expected *secp256k1.Point) bool {
 func sumLibraryProducts(scalars []Scalar, points []Point) *secp256k1.Point {
 	libraryScalars, libraryPoints := make([]*secp256k1.Scalar, len(points)), make([]*secp256k1.Point, len(points))
 	for i, point := range points {
-		libraryScalars[i], libraryPoints[i] = getSecpScalar(scalars[i]), convertToLibrary(point)
+		libraryScalars[i], libraryPoints[i] = convertToSecpScalar(scalars[i]), convertToLibrary(point)
 	}
 	return new(secp256k1.Point).MultiScalarMultVartime(libraryScalars, libraryPoints)
 }
@@ -58,6 +56,7 @@ func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 			point := g.NewPoint().MultiplyBase(s)
 			distinct = append(distinct, point, g.NewPoint().Negate(point))
 		}
+		copy(scalars[count/2:], DrawWeights(g, count/4))
 		scalars[1], scalars[3] = g.NewScalar(), g.NewScalar().Negate(scalars[2].SetUint64(1))
 		points := slices.Repeat(distinct, count/len(distinct)+1)[:count]
 		expected := sumLibraryProducts(scalars, points)
@@ -86,7 +85,7 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 	// These scalars have the earlier ones as their recodings, and so reach every table entry beside extreme digits.
 	table := getSecpBaseTable()
 	for _, s := range scalars[:len(scalars):len(scalars)] {
-		scalars = append(scalars, g.NewScalar().Subtract(g.NewScalar().Add(s, s), &table.offset))
+		scalars = append(scalars, g.NewScalar().Subtract(g.NewScalar().Add(s, s), table.offset))
 	}
 	publicProducts, secretProducts := MultiplyBaseEachPublic(g, scalars), make([]Point, 0, len(scalars))
 	for size := 0; len(secretProducts) < len(scalars); size = (size + 1) % (2*maxBaseBatchSize + 2) {
@@ -94,7 +93,7 @@ func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
 		secretProducts = append(secretProducts, MultiplyBaseEach(g, remaining[:min(size, len(remaining))])...)
 	}
 	for i, s := range scalars {
-		expected := new(secp256k1.Point).ScalarBaseMult(getSecpScalar(s))
+		expected := new(secp256k1.Point).ScalarBaseMult(convertToSecpScalar(s))
 		if !isLibraryPoint(g.NewPoint().MultiplyBase(s), expected) || !isLibraryPoint(publicProducts[i], expected) ||
 			!isLibraryPoint(secretProducts[i], expected) || !isLibraryPoint(g.NewPoint().Multiply(s, &secpGenerator), expected) {
 			t.Fatalf("the product for the scalar %x differs from the library's", s.Append(nil))
@@ -129,25 +128,4 @@ func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestNAFTermsSumToTheirWeight(t *testing.T) {
-	limbs := rapid.OneOf(rapid.Uint64(), rapid.SampledFrom([]uint64{0, 1 << 63, math.MaxUint64}))
-	rapid.Check(t, func(t *rapid.T) {
-		weight, actual, expected := uint256(rapid.SliceOfN(limbs, 4, 4).Draw(t, "weight")), new(big.Int), new(big.Int)
-		for _, limb := range slices.Backward(weight[:]) {
-			expected.Lsh(expected, 64).Add(expected, new(big.Int).SetUint64(limb))
-		}
-		for position, terms := range listNAFTerms([]uint256{weight}) {
-			for _, term := range terms {
-				if term.digit%2 == 0 || max(term.digit, -term.digit) > 2*oddMultipleCount {
-					t.Fatalf("the digit at position %d is %d, expected an odd one of the table", position, term.digit)
-				}
-				actual.Add(actual, new(big.Int).Lsh(big.NewInt(int64(term.digit)), uint(position)))
-			}
-		}
-		if actual.Cmp(expected) != 0 {
-			t.Fatalf("the terms sum to %x, expected %x", actual, expected)
-		}
-	})
 }
