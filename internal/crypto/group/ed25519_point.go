@@ -221,13 +221,9 @@ func (v *edwardsPoint) decodeCompressed(encoded []byte) bool {
 	fp.Mul(&denominator, &numerator, &edwardsD)
 	fp.Sub(&numerator, &numerator, &edwardsOne)
 	fp.Add(&denominator, &denominator, &edwardsOne)
-	isSquare := fp.InvSqrt(&affine.x, &numerator, &denominator)
-	if fp.Modp(&affine.x); affine.x[0]&1 != sign {
-		fp.Neg(&affine.x, &affine.x)
-		fp.Modp(&affine.x)
-	}
+	hasRoot := findEdwardsRoot(&affine.x, &numerator, &denominator, sign)
 	v.setAffine(&affine)
-	return isCanonical && isSquare && affine.x[0]&1 == sign
+	return isCanonical && hasRoot
 }
 
 func (v *edwardsPoint) decodeHinted(encoded, hint []byte) bool {

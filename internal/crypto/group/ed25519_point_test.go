@@ -187,3 +187,14 @@ func TestEdwardsSumsMatchTheLibrary(t *testing.T) {
 		}
 	}
 }
+
+// The element 0 is the only one for which the rational map divides by zero. The VRF's tests cover the others.
+func TestMultiplesOfThePrimeMapToTheIdentity(t *testing.T) {
+	for _, factor := range []int64{0, 1, 2, math.MaxInt64} {
+		var uniform [UniformFieldSize]byte
+		new(big.Int).Mul(edwardsPrime, big.NewInt(factor)).FillBytes(uniform[:])
+		if point := convertToReference(t, MapToEdwardsPoint(&uniform)); point.Equal(edwards25519.NewIdentityPoint()) != 1 {
+			t.Errorf("%d times the prime maps to %x, expected the identity", factor, point.Bytes())
+		}
+	}
+}

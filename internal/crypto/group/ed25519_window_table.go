@@ -93,7 +93,8 @@ func (t *PublicTable) AddMultiple(sum Point, s Scalar) {
 	}
 	p := getEdwardsPoint(sum)
 	for window := range selected {
-		_, isNegative := value.getBoothDigit(window, publicDigitBits)
-		p.addNielsPoint(p, &selected[window], nil, isNegative == 1, true)
+		if magnitude, isNegative := value.getBoothDigit(window, publicDigitBits); magnitude != 0 {
+			p.addNielsPoint(p, &selected[window], nil, isNegative == 1, true)
+		}
 	}
 }

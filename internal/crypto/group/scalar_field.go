@@ -97,8 +97,8 @@ func (f *scalarField) multiplyByComplement(low, high uint64) (r0, r1, r2, r3, r4
 	return r0, r1, r2, r3, r4
 }
 
-// reduceInteger stores n modulo q. With u = C * (n >> 256) and v = C * (u >> 256), n is congruent to v, plus its own low
-// 256 bits, plus or minus those of u.
+// reduceInteger stores n modulo q. With u = C * (n >> 256) and v = C * (u >> 256), n is congruent to v, plus its own
+// low 256 bits, plus or minus those of u.
 func (f *scalarField) reduceInteger(dst *uint256, n *wideInteger) {
 	// C is below 1.4 * 2^128, so u is below 2^385 and v below 2^257.
 	u0, u1, u2, u3, u4 := f.multiplyByComplement(n[4], n[5])

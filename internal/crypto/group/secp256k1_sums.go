@@ -34,8 +34,8 @@ type secpSum struct {
 // secpSumPool holds sums without terms.
 var secpSumPool = sync.Pool{New: func() any { return new(secpSum) }}
 
-// sumSecpProducts implements MultiplyMany by the method of Straus, on the halves of splitScalar. It first sums the terms
-// of each bit position, which are independent of the other positions and so fill affine batches.
+// sumSecpProducts implements MultiplyMany by the method of Straus, on the halves of splitScalar. It first sums the
+// terms of each bit position, which are independent of the other positions and so fill affine batches.
 func sumSecpProducts(scalars []Scalar, points []Point) Point {
 	batch, s := getAffineBatch(), secpSumPool.Get().(*secpSum)
 	defer affineBatchPool.Put(batch)
@@ -85,8 +85,8 @@ func (s *secpSum) appendTerms(weight *uint256, isNegative bool, multiples []affi
 	}
 }
 
-// tabulateOddMultiples completes s.multiples. steps holds a copy of the point of each, which it overwrites. A round adds
-// twice the known multiples' count times the point to each of them.
+// tabulateOddMultiples completes s.multiples. steps holds a copy of the point of each, which it overwrites. A round
+// adds twice the known multiples' count times the point to each of them.
 func (s *secpSum) tabulateOddMultiples(batch *affineBatch, steps []*affinePoint) {
 	for _, step := range steps {
 		batch.addPoint(step, step)

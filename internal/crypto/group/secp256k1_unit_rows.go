@@ -11,8 +11,8 @@ type unitRowSums struct {
 var unitRowSumsPool = sync.Pool{New: func() any { return new(unitRowSums) }}
 
 // combineUnitRows implements CombineRows on secp256k1, for weights whose positions ascend. The digits of a row have
-// different positions, so all their additions in all columns are independent and fill affine batches. Horner's rule then
-// combines the positions of each column.
+// different positions, so all their additions in all columns are independent and fill affine batches. Horner's rule
+// then combines the positions of each column.
 func combineUnitRows(weights []unitWeight, rows [][]Point) []Point {
 	batch, memory := getAffineBatch(), unitRowSumsPool.Get().(*unitRowSums)
 	defer affineBatchPool.Put(batch)

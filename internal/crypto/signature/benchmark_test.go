@@ -21,8 +21,14 @@ func BenchmarkOperations(b *testing.B) {
 		"VerifyFrequent": func() { VerifyFrequent(public, digest, s) },
 		"VerifyBatch62":  func() { certificate.Verify() },
 		"ProveVRF":       func() { key.ProveVRF(digest[:]) },
-		"VerifyVRF":      func() { VerifyVRF(public, digest[:], proof) },
-		"ComputeOutput":  func() { _, _ = proof.ComputeOutput() },
+		"VerifyVRF": func() {
+			validVRFProofs.getSlot(proof[:]).Store(nil)
+			VerifyVRF(public, digest[:], proof)
+		},
+		"ComputeOutput": func() {
+			vrfOutputs.getSlot(proof[:]).Store(nil)
+			_, _ = proof.ComputeOutput()
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

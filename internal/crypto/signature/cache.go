@@ -26,7 +26,13 @@ type vrfInput struct {
 	proof VRFProof
 }
 
+type vrfOutput struct {
+	proof  VRFProof
+	output [64]byte
+}
+
 var (
+	vrfOutputs      resultCache[vrfOutput]
 	validSignatures resultCache[batchEntry]
 	validVRFProofs  resultCache[vrfInput]
 )

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// frequentKeyCapacity covers the replicas of two clusters, or those of one and its administrators.
+	// frequentKeyCapacity covers the replicas and the VRF key of two clusters, or those of one and its administrators.
 	frequentKeyCapacity = 16
 	// minTableUseCount is the number of a key's verifications that precede its table, which costs about as much.
 	minTableUseCount = 64
@@ -19,7 +19,13 @@ const (
 type frequentKey struct {
 	useCount atomic.Uint64
 	// table is nil until minTableUseCount, and for a key that is no wire point.
-	table atomic.Pointer[group.PublicTable]
+	table atomic.Pointer[keyTable]
+}
+
+// keyTable holds the multiples of a key without its torsion component.
+type keyTable struct {
+	*group.PublicTable
+	hasPrimeOrder bool
 }
 
 var (
@@ -44,7 +50,7 @@ func VerifyFrequent(key PublicKey, digest [32]byte, s Signature) bool {
 }
 
 // findTable counts a use of key, and returns its table or nil.
-func findTable(key PublicKey) *group.PublicTable {
+func findTable(key PublicKey) *keyTable {
 	frequent, found := frequentKeys.Get(key)
 	if !found {
 		frequent = new(frequentKey)
@@ -52,21 +58,21 @@ func findTable(key PublicKey) *group.PublicTable {
 	}
 	if frequent.useCount.Add(1) == minTableUseCount {
 		if point, err := group.Ed25519Group.DecodePoint(key[:]); err == nil {
-			frequent.table.Store(group.NewPublicTable(point))
+			frequent.table.Store(&keyTable{group.NewPublicTable(point), ValidatePublicKey(key) == nil})
 		}
 	}
 	return frequent.table.Load()
 }
 
 // satisfiesEquation checks 8R + 8kA - 8sG = 0. As with equationSum.addBatch, false does not refute the signature.
-func (e *batchEntry) satisfiesEquation(keyTable *group.PublicTable) bool {
+func (e *batchEntry) satisfiesEquation(table *keyTable) bool {
 	g := group.Ed25519Group
 	sum, pointErr := g.DecodePoint(e.signature.GetNoncePoint())
 	response, scalarErr := g.DecodeScalar(e.signature[32:])
 	if pointErr != nil || scalarErr != nil {
 		return false
 	}
-	keyTable.AddMultiple(sum, e.computeChallenge(g.NewScalar()))
+	table.AddMultiple(sum, e.computeChallenge(g.NewScalar()))
 	getBaseTable().AddMultiple(sum, response.Negate(response))
 	return sum.IsIdentity()
 }
