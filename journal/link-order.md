@@ -75,6 +75,5 @@ Two links that both wait are ordered only by the API if a clock dated the second
 0.5.0. A holder sees the same two sequences if that signer did know of the first link, so it cannot refuse. One more
 replacement voids them all.
 
-An operator that replays a ledger of version 6 with links out of time order takes the last link of each page of 64
-records. If a page ends between two such links, it keeps the first, and signs for that tenant again after the next link.
-So does one that [missed the second link until the upgrade](bugs/operator-refuses-version-6-link-after-upgrade.md).
+An operator [takes links of version 6 in any order of time](bugs/operator-refuses-version-6-link-after-upgrade.md), until
+it has copied the selection or attested a link.

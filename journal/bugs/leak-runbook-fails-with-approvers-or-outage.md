@@ -24,4 +24,4 @@ After 2 s without a certified status, a replacement reads with `accept_uncertifi
 
 ## Cost
 
-One API field. During an outage the command takes 5 s to print its request. A replica that restarts during the outage may serve no such read.
+One API field. During an outage the command takes 5 s to print its request.

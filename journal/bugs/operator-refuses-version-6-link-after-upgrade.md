@@ -14,14 +14,14 @@ Holders [refuse a later epoch with an earlier time](../link-order.md), also in a
 
 ## Fix
 
-None. No attempt was built. The operator sees the same two links as when three replicas present a withheld link that [restores a leaked key](earlier-policy-change-restores-replaced-key.md), and the same replicas can certify a record of version 6. An exemption until the operator has copied the selection of version 7 would last for as long as they withhold that record. One for only the first catch-up after an upgrade might work, and there was no time for it.
+An operator copies records under the rule of version 6 until it has copied the selection of version 7. Replicas could withhold that record, so its first attestation also ends the exemption: no replacement succeeds on the word of an operator that still takes an earlier link. Requests to sign never have the exemption.
 
-The tenant's next link repairs the operators. It needs a new spending key, because repeating the enrollment signs nothing.
+Operators now copy a page's links in ledger order. Taking the last one first had been a partial remedy, and hid removed approvers from them.
 
 ## Test
 
-`TestKnownIssueOperatorRefusesALinkThatItMissedBeforeTheUpgrade` in `internal/pool/operator` is expected to fail. It also checks the repair.
+`TestOperatorTakesALinkOfVersion6ThatItMissedBeforeTheUpgrade` and `TestOperatorOrdersLinksByTimeAfterTheSelectionOrAnAttestation` in `internal/pool/operator`.
 
 ## Cost
 
-Until that link, those operators count as absent for the tenant, and still take the previous key for the current one.
+One row. An operator that attests another tenant's link during its first catch-up still refuses such a link, until that tenant's next one.

@@ -14,12 +14,14 @@ After a restart of four or more, replicas serve nothing until the witnesses have
 
 ## Fix
 
-None, and there was no time for an attempt. The replicas could hold a signed link in memory, and record it before their first signature. The runbook now names the case.
+Such replicas have a leader, and commit records. Only their read barrier refused. The uncertified read, the replacement and a tenant's revocation now need only the Raft part of that barrier. The responses of the last two still wait for the witnesses, so the commands exit with status 3.
+
+Holding the link in memory was the earlier plan. The SDK could not have built one without the read, and another restart would lose it.
 
 ## Test
 
-`TestKnownIssueRestartedReplicasTakeNoReplacementDuringAnOutage` in `internal/testbed/e2e` is expected to fail.
+`TestRestartedReplicasRecordAReplacementDuringAnOutage` in `internal/testbed/e2e`.
 
 ## Cost
 
-The owner and the thief race when the witnesses return.
+If the disks were rolled back, the restore discards these records with the rest of that branch. The runbook has the tenant repeat both commands after status 3.

@@ -1,16 +1,15 @@
 package operator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // newLedgerWithChain returns a ledger of protocol version 6, which accepts a link of a later epoch and an earlier time.
@@ -33,7 +32,7 @@ func (f *fixture) newLedgerWithChain() (
 	}
 }
 
-func TestOperatorTakesALinkOutOfTimeOrderOnlyIfItLacksThePreviousOne(t *testing.T) {
+func TestOperatorTakesALinkOfVersion6ThatItMissedBeforeTheUpgrade(t *testing.T) {
 	f := newFixture(t)
 	ledger, rootDigest, commitLink := f.newLedgerWithChain()
 	requireSequence := func(p *process, expected uint64) {
@@ -43,35 +42,38 @@ func TestOperatorTakesALinkOutOfTimeOrderOnlyIfItLacksThePreviousOne(t *testing.
 			t.Errorf("the operator stores link %d, expected %d", actual, expected)
 		}
 	}
-	running, linkZero := f.startProcess(kvtest.NewMemory()), new(protocol.ChainLink)
-	replacement := commitLink(linkZero.ComputeNextSequence(ledgertest.Now), "next")
-	requireSequence(running, replacement)
-	earlier := commitLink(linkZero.ComputeNextEpochSequence(ledgertest.Now.Add(-time.Hour)), "leaked")
-	requireSequence(running, replacement)
-	requireSequence(f.startProcess(kvtest.NewMemory()), earlier)
-}
-
-func TestKnownIssueOperatorRefusesALinkThatItMissedBeforeTheUpgrade(t *testing.T) {
-	f := newFixture(t)
-	ledger, rootDigest, commitLink := f.newLedgerWithChain()
 	absent, linkZero := f.startProcess(kvtest.NewMemory()), new(protocol.ChainLink)
-	previous := commitLink(linkZero.ComputeNextSequence(ledgertest.Now), "second")
-	absent.sendRetainedRecords(0, ledger)
-	if stored := protocoltest.Require(absent.readLink(rootDigest)).Sequence; stored != previous {
-		t.Fatalf("the operator stores link %d, expected %d", stored, previous)
-	}
+	requireSequence(absent, commitLink(linkZero.ComputeNextSequence(ledgertest.Now), "second"))
 	current := commitLink(linkZero.ComputeNextEpochSequence(ledgertest.Now.Add(-time.Hour)), "third")
 	ledger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version7})
-	knownissue.Bug{Name: "operator-refuses-version-6-link-after-upgrade"}.ExpectFailure(t, func() error {
-		absent.sendRetainedRecords(0, ledger)
-		if stored := protocoltest.Require(absent.readLink(rootDigest)).Sequence; stored != current {
-			return fmt.Errorf("the operator stores link %d, expected the ledger's link %d", stored, current)
+	requireSequence(absent, current)
+	requireSequence(f.startProcess(kvtest.NewMemory()), current)
+	requireSequence(absent,
+		commitLink((&protocol.ChainLink{Sequence: current}).ComputeNextSequence(ledgertest.Now.Add(time.Hour)), "next"))
+}
+
+// Three replicas certify a withheld link as a record of protocol version 6.
+func TestOperatorOrdersLinksByTimeAfterTheSelectionOrAnAttestation(t *testing.T) {
+	for _, isSelectionWithheld := range []bool{false, true} {
+		f, database := newFixture(t), kvtest.NewMemory()
+		ledger, rootDigest, commitLink := f.newLedgerWithChain()
+		p, linkZero := f.startProcess(database), new(protocol.ChainLink)
+		replacement := commitLink(linkZero.ComputeNextSequence(ledgertest.Now), "next")
+		p.sendRetainedRecords(0, ledger)
+		if isSelectionWithheld {
+			p.attestLink(f.cluster.Genesis.Referees[0].Key, &message.LinkQuery{RootDigest: rootDigest,
+				PoolDigest: protocol.ComputePoolDigest(p.ListAdmittedKeys())})
+		} else {
+			upgraded, _, _ := f.newLedgerWithChain()
+			upgraded.CommitAction(&record.SetProtocolVersion{Version: protocol.Version7})
+			p.sendRetainedRecords(1, upgraded)
 		}
-		return nil
-	})
-	next := commitLink((&protocol.ChainLink{Sequence: current}).ComputeNextSequence(ledgertest.Now.Add(time.Hour)), "next")
-	absent.sendRetainedRecords(0, ledger)
-	if stored := protocoltest.Require(absent.readLink(rootDigest)).Sequence; stored != next {
-		t.Errorf("the operator stores link %d, expected the next link %d", stored, next)
+		commitLink(linkZero.ComputeNextEpochSequence(ledgertest.Now.Add(-time.Hour)), "leaked")
+		p = f.startProcess(database.Clone())
+		p.sendRetainedRecords(0, ledger)
+		if actual := protocoltest.Require(p.readLink(rootDigest)).Sequence; actual != replacement {
+			t.Errorf("with a withheld selection (%t), the operator stores link %d, expected %d", isSelectionWithheld, actual,
+				replacement)
+		}
 	}
 }

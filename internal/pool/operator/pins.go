@@ -33,9 +33,35 @@ func (n *Node) storeLink(rootDigest protocol.Digest, link *protocol.ChainLink) e
 	return n.failure
 }
 
+// linkOrderKey holds the protocol version from which the operator orders the copied links by time.
+const linkOrderKey = "Retention/link-order"
+
+type linkOrderRow struct{ version protocol.Version }
+
+func (r *linkOrderRow) Transcode(c *wire.Codec) { wire.Uint(c, &r.version) }
+
+// ordersLinksByTime is false while the operator may still copy records of protocol version 6, whose links can be in any
+// order of time. Replicas can withhold the selection of version 7, so the operator's first attestation ends that too.
+func (n *Node) ordersLinksByTime() bool {
+	if n.options.Genesis.ProtocolVersion >= protocol.Version7 {
+		return true
+	}
+	exists, err := n.readRow(linkOrderKey, new(linkOrderRow))
+	if err != nil {
+		n.stopOnError(err)
+	}
+	return exists || err != nil
+}
+
+// enableLinkTimeOrder reports whether the node can continue.
+func (n *Node) enableLinkTimeOrder() bool {
+	return n.ordersLinksByTime() || n.writeRow(linkOrderKey, &linkOrderRow{protocol.Version7})
+}
+
 // rememberChain makes the operator refuse the spending keys that chain has replaced. It ignores an older chain.
 func (n *Node) rememberChain(chain *protocol.CredentialChain) {
 	policy := n.newSpendingPolicy()
+	policy.IgnoresLinkTimes = !n.ordersLinksByTime()
 	if err := policy.RememberChain(chain); err != nil {
 		n.logger.Debug("ignored a credential chain", "error", err)
 	}
@@ -45,7 +71,8 @@ func (n *Node) rememberChain(chain *protocol.CredentialChain) {
 // silent if the query omits an admitted operator, which the client would then not count.
 func (n *Node) attestLink(replica signature.PublicKey, query *message.LinkQuery) {
 	link, err := n.readLink(query.RootDigest)
-	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence || !n.isPoolComplete(query) {
+	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence || !n.isPoolComplete(query) ||
+		!n.enableLinkTimeOrder() {
 		return
 	}
 	digest := link.ComputeAttestationDigest(query.RootDigest, query.NonceRoot, query.PoolDigest)

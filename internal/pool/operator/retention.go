@@ -173,12 +173,6 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 		return
 	}
 	previousBackup := r.backup
-	// The latest link comes first, because a ledger of protocol version 6 may hold links that are not in time order.
-	for _, body := range slices.Backward(bodies) {
-		if extension, isLink := body.(*record.ExtendChain); isLink {
-			n.rememberChain(&extension.Chain)
-		}
-	}
 	for index, body := range bodies {
 		r.copyRecord(body, page.Entries[index].Index)
 	}
@@ -227,7 +221,13 @@ func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
 		if prefix := body.GetRecordedPrefix(); prefix.Size > r.backup.Size {
 			r.backup = prefix
 		}
+	case *record.ExtendChain:
+		r.node.rememberChain(&body.Chain)
 	case *record.SignedAction:
+		if selection, isSelection := body.Action.(*record.SetProtocolVersion); isSelection &&
+			selection.Version >= protocol.Version7 {
+			r.node.enableLinkTimeOrder()
+		}
 		if _, isChange := body.Action.(*record.ChangeAuthority); isChange { // A link may have dropped its announcement.
 			validity.LearnAuthority(r.node.options.Authority, [][]byte{wire.Encode(body)})
 		} else if selectsWitnessing(body.Action) {

@@ -65,7 +65,11 @@ func (s *server) SubmitAdminAction(
 				// An action whose effect the local ledger has succeeds without a proposal. An upgrade always needs one, and
 				// must not wait for the witnesses that it may replace.
 				selection := state.GetVersionSelection(decoded.Body)
-				if selection == nil || selection.Version <= s.Backend.GetView().GetProtocolVersion() {
+				if record.GetRevokedTenant(decoded.Body) != "" {
+					if err := s.waitForRaftBarrier(ctx); err != nil {
+						return nil, err
+					}
+				} else if selection == nil || selection.Version <= s.Backend.GetView().GetProtocolVersion() {
 					if err := s.confirmLeadership(ctx); err != nil {
 						return nil, err
 					}

@@ -126,7 +126,7 @@ func (s *server) ReplaceSpendingKey(
 		if err != nil {
 			return nil, refusal.New(refusal.InvalidArgument, "approval_policy: %v", err)
 		}
-		if err := s.waitForReadBarrier(ctx); err != nil {
+		if err := s.waitForRaftBarrier(ctx); err != nil {
 			return nil, err
 		}
 		enrollment, err := s.Backend.GetView().GetEnrollment(tenant)

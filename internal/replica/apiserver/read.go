@@ -23,6 +23,17 @@ const (
 	maxPageSize       = 500
 )
 
+// waitForRaftBarrier is waitForReadBarrier that needs no witnesses, for the calls that end a thief's access. Those
+// must be committed before the witnesses return, also by replicas that have restarted. A recovery may replace the
+// ledger, so their results and final refusals still wait for its certification.
+func (s *server) waitForRaftBarrier(ctx context.Context) error {
+	err := s.waitForReadBarrier(ctx)
+	if _, hasQuorum := errors.AsType[refusal.AfterQuorum](err); hasQuorum && !errors.Is(err, refusal.ErrRecoveryPending) {
+		return nil
+	}
+	return err
+}
+
 func (s *server) waitForReadBarrier(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, barrierTimeout))
 	defer cancel()

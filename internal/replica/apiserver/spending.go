@@ -237,7 +237,9 @@ func (s *server) GetSpendingKey(
 		return s.issueEnrollmentToken(ctx, request)
 	}
 	tenant, err := s.getPossiblyRevokedTenant(ctx)
-	if err == nil {
+	if err == nil && request.GetAcceptUncertified() {
+		err = s.waitForRaftBarrier(ctx)
+	} else if err == nil {
 		err = s.waitForReadBarrier(ctx)
 	}
 	if err != nil {

@@ -29,6 +29,8 @@ type Policy struct {
 	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
 	// WasApproverRemoved, if set, reports whether a stored link of a chain has removed key from the approvers.
 	WasApproverRemoved func(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error)
+	// IgnoresLinkTimes omits protocol.ChainLink.CheckTimeOrder, as a ledger before protocol version 7 does.
+	IgnoresLinkTimes bool
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
 	CheckBranch func() error
 	// LastResort, if set, is the latest recovery with a loss that the holder has stored. Its owner updates it.
@@ -156,7 +158,10 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 		if known.GetPolicyEpoch() > 0 { // Two stated policies can tie, and link may copy the other one.
 			err = link.CheckPolicyEpoch(&known)
 		}
-		if err := cmp.Or(err, link.CheckTimeOrder(&known), chain.VerifyLink(p.getClusterID())); err != nil {
+		if !p.IgnoresLinkTimes {
+			err = cmp.Or(err, link.CheckTimeOrder(&known))
+		}
+		if err := cmp.Or(err, chain.VerifyLink(p.getClusterID())); err != nil {
 			return err
 		}
 		return p.StoreLink(rootDigest, &link)
