@@ -20,7 +20,7 @@ Models that reviewed the chains. `docs/security.md` lists each one.
 These are arguments. No attempt was built.
 
 1. Operators link only to replicas, workers and coordinators. An emptied holder whose replicas withhold a link therefore receives the same messages as one whose tenant never signed it. It could refuse to sign until 21 others have [transferred their links](../withheld-links.md#what-remains). But with 11 emptied disks of 31, the only case that matters, those 21 do not exist, and every key stops for good under honest replicas too. A holder with an old disk does not know that it should ask.
-2. The host has nothing that depends on the real link 0. A signature of it by the recovery key would help, but the first enrollment takes only the public key, and replicas could present any existing chain as unsigned. The runbook's last check supplies the missing fact: a vault's public key from the tenant's records.
+2. The host has nothing that depends on the real link 0. A signature of it by the recovery key would help, but the first enrollment takes only the public key, and replicas could present any existing chain as unsigned. The runbook's last check supplies the missing fact: a vault's public key from the tenant's records. Holders now [stop the leaked key](false-link-zero-keeps-leaked-key.md) all the same.
 3. A holder that keeps the lost pin for reshares [freezes the key](lost-pin-freezes-recorded-key.md) if the tenant enrolls other keys. One that keeps it only for signatures gains nothing: three replicas reshare the key first, under a pin of their own. The way out is a statement by the lost chain's recovery key that releases the pin. It needs a new signed format that every reshare carries, and a tenant that has lost that key would lose its vaults.
 4. Such a tenant's only credential is the certificate, so owner and thief can sign the same things. The delay is all that separates them, and neither [an outage](delay-ends-during-outage.md) nor [a leader](leader-omits-cancellation.md) defeats its cancellation any more.
 5. This one [is fixed](approved-request-is-recorded-twice.md).

@@ -13,7 +13,7 @@ func (n *Node) newSpendingPolicy() signing.Policy {
 		EnrollmentDelay: n.options.EnrollmentDelay, CheckBranch: func() error { return cmp.Or(n.failure, n.checkBranch()) },
 		ReadObservedDelayStart: n.readObservedDelayStart, ReadLink: n.readLink, StoreLink: n.storeLink,
 		ReadUnverifiedLink: n.readUnverifiedLink, WasApproverRemoved: n.wasApproverRemoved,
-		LastResort: &n.recoveries.lastResort}
+		StoreActiveRoot: n.storeActiveRoot, CheckActiveRoot: n.checkActiveRoot, LastResort: &n.recoveries.lastResort}
 }
 
 func (n *Node) newSigner() *signing.Signer {

@@ -29,6 +29,9 @@ type Policy struct {
 	StoreLink func(rootDigest protocol.Digest, link *protocol.ChainLink) error
 	// WasApproverRemoved, if set, reports whether a stored link of a chain has removed key from the approvers.
 	WasApproverRemoved func(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error)
+	// StoreActiveRoot, if set, precedes the StoreLink of each new link. CheckActiveRoot, if set, fails if its latest
+	// argument with the same tenant and recovery key was another root.
+	StoreActiveRoot, CheckActiveRoot func(root *protocol.ChainRoot) error
 	// IgnoresLinkTimes omits protocol.ChainLink.CheckTimeOrder, as a ledger before protocol version 7 does.
 	IgnoresLinkTimes bool
 	// CheckBranch returns an error once the holder has seen conflicting certified checkpoints.
@@ -126,7 +129,10 @@ func (p *Policy) checkRevocation(grant *protocol.Grant) error {
 	if grant.Opening == nil || !grant.Authorization.Purpose.IsSigning() { // No link replaces a recovery key.
 		return nil
 	}
-	return p.RememberChain(&grant.Opening.Chain)
+	if err := p.RememberChain(&grant.Opening.Chain); err != nil || p.CheckActiveRoot == nil {
+		return err
+	}
+	return p.CheckActiveRoot(&grant.Opening.Chain.Root)
 }
 
 // VerifyPin checks that a verified grant may use a share with pin. The pin's domain is the key's scheme, which must be
@@ -163,6 +169,11 @@ func (p *Policy) RememberChain(chain *protocol.CredentialChain) error {
 		}
 		if err := cmp.Or(err, chain.VerifyLink(p.getClusterID())); err != nil {
 			return err
+		}
+		if p.StoreActiveRoot != nil {
+			if err := p.StoreActiveRoot(&chain.Root); err != nil {
+				return err
+			}
 		}
 		return p.StoreLink(rootDigest, &link)
 	case known.Sequence == 0: // Only link 0 may claim that sequence.
