@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their figur
 | [idle-latency](idle-latency.md) | The latency of a disputed key at a low load | [serial-timers](serial-timers.md) |
 | [serial-timers](serial-timers.md) | Which timers faulty members can add up, and a new pool's latency | |
 | [late-members](late-members.md) | A session's work beside late members, redraws and hedges | |
+| [extended-waits](extended-waits.md) | Waiting for honest members on saturated processors | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | [workers](workers.md) |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | [workers](workers.md) |
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | [workers](workers.md) |

@@ -56,7 +56,8 @@ func (d *dispute) isValidationDue() bool {
 func (d *dispute) collectDealings() {
 	s := d.session
 	missing := s.GetAllIndices() &^ (d.arrived | d.ejectedDealers | d.unresponsiveDealers)
-	if !d.dealingGrace.isStarted || missing != 0 && !d.hasExpiredFor(&d.dealingGrace, missing, s.GetDealer) {
+	if !d.dealingGrace.isStarted || missing != 0 &&
+		(!d.hasExpiredFor(&d.dealingGrace, missing, s.GetDealer) || d.collectionEndTime == 0 && d.extendWait(missing)) {
 		if d.isValidationDue() {
 			d.validateDealings()
 		}

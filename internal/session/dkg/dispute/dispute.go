@@ -50,6 +50,11 @@ type dispute struct {
 	answered, checked, acknowledged protocol.IndexSet
 	// ejectedDealers includes those that the runner has convicted itself.
 	ejectedDealers, ejectedMembers protocol.IndexSet
+	// punctualDealers had a low lateness score at the start. It is empty in a reshare.
+	punctualDealers protocol.IndexSet
+	// wasBusy is set once the cluster has been busy during the session, or shortly before. isExtended is set once the
+	// session has added to the runner's extensionDebt.
+	wasBusy, isExtended bool
 	// skippedDealers is that of the assignment.
 	skippedDealers protocol.IndexSet
 	// unresponsiveDealers and unresponsiveMembers are not waited for in the running evaluation.

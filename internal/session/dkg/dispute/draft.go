@@ -118,7 +118,11 @@ func (d *dispute) isDraftSufficient(dealers protocol.IndexSet, content *protocol
 	if current == nil || !current.isVerifying || current.Qualified&^dealers != 0 || len(content.Dispute.Receipts) == 0 {
 		return false
 	}
-	for dealer := range (content.Qualified &^ (current.Qualified | d.trimmed)).All() {
+	added := content.Qualified &^ (current.Qualified | d.trimmed)
+	if d.selectExtended(added&^d.lateDealers) != 0 {
+		return false
+	}
+	for dealer := range added.All() {
 		readyTime := cmp.Or(d.dealers[dealer-1].answerTime, d.now)
 		if d.lateDealers.Contains(dealer) { // Its complaint windows may have ended only now.
 			readyTime = d.now

@@ -67,6 +67,7 @@ func (d *dispute) countDealing() {
 	period, delays, count := &d.dealingGrace, d.getDelays(), d.arrived.Count()
 	if count == len(d.dealers)/2+1 {
 		period.majorityTime = d.runner.config.Loop.Now()
+		d.runner.majorityDealings.AddSample(min(period.majorityTime-d.startTime, dkg.MaxMemberWait))
 	}
 	if count == int(d.session.Threshold) {
 		d.startDealingGrace()

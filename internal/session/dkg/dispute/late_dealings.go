@@ -81,6 +81,10 @@ func (d *dispute) selectArrivedAfter(cutoff time.Duration) (dealers protocol.Ind
 // only in place of an honest dealer that is later still.
 func (d *dispute) selectLateDealers() protocol.IndexSet {
 	late := d.selectArrivedAfter(d.getDealingCutoff())
+	if late != 0 {
+		late &^= d.selectStragglers(d.session.GetAllIndices()&^d.firstServed) &^
+			d.selectArrivedAfter(d.startTime+d.getExtension())
+	}
 	if late == 0 || d.session.IsReshare() {
 		return late
 	}

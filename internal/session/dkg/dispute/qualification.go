@@ -38,6 +38,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	// timely lists the dealers whose answers and complaint windows the deadline covers, and pending those of them that
 	// are still proving, being verified, or in a complaint window.
 	var timely, pending, answered protocol.IndexSet
+	extended := d.selectExtended(candidates &^ d.lateDealers)
 	for dealer := range candidates.All() {
 		state := &d.dealers[dealer-1]
 		needsProof, windowEnd := d.findUnserved(state) != 0, d.computeWindowEnd(dealer)
@@ -48,7 +49,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 			result.qualified.Add(dealer)
 		}
 		answerDeadline := d.computeAnswerDeadline(dealer)
-		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline
+		isLate := needsProof && d.proofDeadline != 0 && state.answerTime > answerDeadline && !extended.Contains(dealer)
 		if isLate || d.lateDealers.Contains(dealer) && windowEnd > max(d.now, d.getDeadline()) {
 			continue
 		}
@@ -84,7 +85,8 @@ func (d *dispute) qualifyDealers() (result qualification) {
 		awaited &= d.served
 	}
 	isComplete := awaited&^result.qualified == 0
-	result.isFinal = isComplete || d.hasPassed(d.getDeadline()) && pending == 0
+	result.isFinal = isComplete ||
+		d.hasPassed(d.getDeadline()) && pending == 0 && !d.extendWait(awaited&^result.qualified)
 	return result
 }
 

@@ -120,6 +120,10 @@ func (d *dispute) startRounds() {
 	d.dealingGrace.roundStartTime, d.isBusy = d.startTime, d.runner.config.Host.IsBusy()
 	hasManySessions := len(d.runner.disputes) > maxIdleSessionCount || d.runner.disputedCount > maxIdleDisputeCount
 	d.savesWork, d.hasIdleCores = d.isBusy || hasManySessions, !hasManySessions && d.runner.config.HasIdleCores()
+	if !d.session.IsReshare() {
+		d.wasBusy = d.runner.wasRecentlyBusy()
+		d.punctualDealers = dkg.SelectIndices(d.session.Members, d.runner.latenessScores.isPunctual)
+	}
 	d.postponeAbort(d.startTime)
 	d.stallTime = d.startTime + dkg.ClampDuration(4*expectedDelay, minRetransmitInterval, silenceTimeout/2)
 	d.retransmitInterval = min(d.addSlack(max(2*expectedDelay, minRetransmitInterval)), maxRetransmitInterval)

@@ -49,6 +49,13 @@ type Runner struct {
 	disputedCount int
 	// signingEndTimes has the dealers that have sent an invalid justification without a signature: see signingDuration.
 	signingEndTimes map[signature.PublicKey]time.Duration
+	latenessScores  latenessScores
+	// extensionDebt is explained with extensionCost.
+	extensionDebt int
+	// majorityDealings is the time from a session's start until most dealers had dealt.
+	majorityDealings dkg.DelayEstimator
+	// busyEndTime is that of wasRecentlyBusy.
+	busyEndTime time.Duration
 	// The delays of a burst must not lengthen the timers of the sessions after it.
 	idleDelays, busyDelays roundDelays
 	// justifyingDuration is that of roundJustifying in the last session that requested justifications.
@@ -59,7 +66,7 @@ type Runner struct {
 // NewRunner returns a runner without sessions.
 func NewRunner(config RunnerConfig) *Runner {
 	return &Runner{config: config, disputes: make(map[protocol.SessionID]*dispute), responses: make(dkg.ResponseTracker),
-		signingEndTimes: make(map[signature.PublicKey]time.Duration)}
+		signingEndTimes: make(map[signature.PublicKey]time.Duration), latenessScores: make(latenessScores)}
 }
 
 // GetStatistics returns the totals since the start of the process.
@@ -209,6 +216,9 @@ func (r *Runner) finishSession(d *dispute, recorded protocol.IndexSet) {
 	r.statistics.Accusations += d.countAccusations()
 	if d.isDisputed && !d.isFinished {
 		r.disputedCount--
+	}
+	if !d.isFinished {
+		d.settleExtension()
 	}
 	d.isFinished = true
 	d.timer.StopTimer()

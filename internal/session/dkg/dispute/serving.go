@@ -73,13 +73,14 @@ func (d *dispute) areOverdue(members protocol.IndexSet) bool {
 		return false
 	}
 	members &= d.findRunningMembers()
-	if members == 0 || d.hasExpiredFor(&d.headerGrace, members, d.session.GetMember) {
+	if members == 0 {
 		return true
 	}
-	if d.savesWork || d.stragglerTime == 0 {
-		return false
-	}
-	return d.hasPassed(d.stragglerTime) && d.hasPassed(d.firstServeTime+2*d.findRoundTrip(members, d.session.GetMember))
+	isExpired := d.hasExpiredFor(&d.headerGrace, members, d.session.GetMember) ||
+		!d.savesWork && d.stragglerTime != 0 && d.hasPassed(d.stragglerTime) &&
+			d.hasPassed(d.firstServeTime+2*d.findRoundTrip(members, d.session.GetMember))
+	silent := d.session.GetAllIndices() &^ (d.answered | d.ejectedMembers)
+	return isExpired && (d.selectExtended(members&silent) == 0 || !d.extendWait(silent))
 }
 
 // newUpdate omits the descriptor for an operator that has answered in this session. One that restarts gets it with the

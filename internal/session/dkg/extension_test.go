@@ -1,0 +1,131 @@
+package dkg_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+)
+
+const (
+	// On saturated processors, each answer takes saturatedDelay. An extension is at least 16 times that.
+	saturatedDelay = 40 * time.Millisecond
+	// stragglerDelay misses every ordinary timer.
+	stragglerDelay = 620 * time.Millisecond
+	// ordinaryDuration exceeds that of a dispute without an extension, and is below that of one with it.
+	ordinaryDuration = 900 * time.Millisecond
+	// withheldDelay is that of an answer that is not sent.
+	withheldDelay = time.Hour
+)
+
+func newSaturatedHarness(t *testing.T) *harness {
+	h := newHarness(t, protocoltest.NewCluster(7, 7, 5))
+	h.arbiter.IsBusy = true
+	return h
+}
+
+// delayAnswers adds delay to the answers of type M from dealers.
+func delayAnswers[M message.Message](
+	h *harness, s *protocoltest.Session, dealers protocol.IndexSet, delay time.Duration,
+) {
+	h.filter = func(e *envelope) {
+		if e.To == h.leader {
+			e.Delay = saturatedDelay
+		}
+		if _, isMatch := e.Message.(M); isMatch && isSentBy(s, e, dealers) {
+			e.Delay += delay
+		}
+	}
+}
+
+// measureKey returns the duration of the session, and its record.
+func (h *harness) measureKey(
+	s *protocoltest.Session, qualified protocol.IndexSet,
+) (time.Duration, *protocol.KeyRecord) {
+	h.t.Helper()
+	startTime := h.loop.Now()
+	record := h.requireKey(s, qualified)
+	return h.closeTime - startTime, record
+}
+
+func TestBusyRunnerWaitsForAPunctualMember(t *testing.T) {
+	for name, delay := range map[string]func(*harness, *protocoltest.Session, protocol.IndexSet, time.Duration){
+		"dealing":         delayAnswers[*message.DealResponse],
+		"acknowledgement": delayAnswers[*message.AcknowledgementSubmission],
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSaturatedHarness(t)
+			s := h.cluster.NewSession(group.Ed25519)
+			delay(h, s, 0b1000000, stragglerDelay)
+			if duration, record := h.measureKey(s, allSeven); record.Dispute != nil || duration < stragglerDelay {
+				t.Fatalf("the session took %v with the dispute %+v, expected at least %v and none", duration, record.Dispute,
+					stragglerDelay)
+			}
+		})
+	}
+}
+
+// Member 1 rejects every dealing, so the others must justify.
+func TestBusyRunnerWaitsForTheJustificationOfAPunctualDealer(t *testing.T) {
+	h := newSaturatedHarness(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	delayAnswers[*message.JustificationSubmission](h, s, 0b1000000, stragglerDelay+300*time.Millisecond)
+	delay := h.filter
+	h.filter = func(e *envelope) {
+		if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && e.To == s.GetMember(1).SigningKey {
+			changed := *update
+			changed.Held = 0b1
+			e.Message = &changed
+		}
+		delay(e)
+	}
+	h.requireKey(s, allSeven)
+}
+
+func TestExtensionNeedsABusyClusterAndFewerThanFStragglers(t *testing.T) {
+	for name, missing := range map[string]protocol.IndexSet{"idle": 0b1000000, "busy": 0b1100000} {
+		t.Run(name, func(t *testing.T) {
+			h := newSaturatedHarness(t)
+			h.arbiter.IsBusy = name == "busy"
+			s := h.cluster.NewSession(group.Ed25519)
+			delayAnswers[message.Message](h, s, missing, withheldDelay)
+			if duration, _ := h.measureKey(s, allSeven&^missing); duration > ordinaryDuration {
+				t.Fatalf("the session took %v, expected at most %v", duration, ordinaryDuration)
+			}
+		})
+	}
+}
+
+// Member 7 answers just within the extension, in every session.
+func TestOperatorThatIsAlwaysLateLosesTheExtension(t *testing.T) {
+	const extendedCount = 16
+	h := newSaturatedHarness(t)
+	for number := range extendedCount + 1 {
+		s := h.cluster.NewSession(group.Ed25519)
+		delayAnswers[*message.DealResponse](h, s, 0b1000000, stragglerDelay)
+		if number < extendedCount {
+			h.requireKey(s, allSeven)
+		} else {
+			h.requireKey(s, 0b0111111)
+		}
+	}
+}
+
+// The sessions start together, so the silent member is still punctual in each.
+func TestRunnerLimitsTheSessionsThatWaitInVain(t *testing.T) {
+	const sessionCount, extendedCount = 40, 32
+	h := newSaturatedHarness(t)
+	for range sessionCount {
+		s := h.cluster.NewSession(group.Ed25519)
+		delayAnswers[message.Message](h, s, 0b1000000, withheldDelay)
+		h.startSession(s)
+	}
+	for _, expected := range []int{sessionCount - extendedCount, sessionCount} {
+		if h.loop.Advance(ordinaryDuration); len(h.outcomes) != expected {
+			t.Fatalf("%d sessions have closed after %v, expected %d", len(h.outcomes), h.loop.Now(), expected)
+		}
+	}
+}
