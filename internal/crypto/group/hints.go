@@ -59,10 +59,14 @@ func decodeHintedPoints[T any, P hintedPoint[T]](g Group, encoded, hints []byte)
 	values, points := make([]T, count), make([]Point, count)
 	for i := range points {
 		point := P(&values[i])
-		if !point.decodeHinted(encoded[i*pointSize:][:pointSize], hints[i*HintSize:][:HintSize]) {
-			return DecodePoints(g, encoded)
+		element := encoded[i*pointSize:][:pointSize]
+		if points[i] = point; point.decodeHinted(element, hints[i*HintSize:][:HintSize]) {
+			continue
 		}
-		points[i] = point
+		var err error
+		if points[i], err = g.DecodePoint(element); err != nil {
+			return points[:i], err
+		}
 	}
 	return points, nil
 }

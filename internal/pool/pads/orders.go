@@ -245,6 +245,7 @@ func (v *Inventory) HandleDelivery(replica int, delivery *message.PadDelivery) {
 		}
 		streams, batches, isListed[s] = append(streams, s), append(batches, parsed), true
 		signatures.Add(s.recipient.SigningKey, parsed.SignedDigest, batch.Signature)
+		signatures.SetHint(batch.Signature, batch.SignatureHint)
 	}
 	if !isValid || !signatures.Verify() {
 		v.distrustEnd[replica] = v.config.Loop.Now() + distrustDuration

@@ -26,6 +26,6 @@ func (s *Session) RemoveOffset(record *KeyRecord) (Transcript, error) {
 	}
 	// Negating the point instead of the scalar restores the exact encoding that the members endorsed.
 	offsetPoint := s.Group.NewPoint().MultiplyBase(offset)
-	transcript.Commitments, _, err = s.shiftConstant(record.Commitments, offsetPoint.Negate(offsetPoint))
+	_, err = s.shiftConstant(&transcript, offsetPoint.Negate(offsetPoint))
 	return transcript, err
 }

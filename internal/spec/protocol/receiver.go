@@ -125,7 +125,7 @@ func (r *Receiver) decryptRecordedShare(record *KeyRecord) (group.Scalar, error)
 
 func (r *Receiver) checkShare(transcript *Transcript, share group.Scalar) error {
 	s := r.Session
-	publicShare, err := s.decodeConstant(transcript.Commitments)
+	publicShare, err := s.decodeConstant(transcript)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (r *KeyRecord) ListKnownHeaders() []Header {
 
 // DecodeCommitments returns the joint commitments. Their AppendPublic encodings are the published ones.
 func (s *Session) DecodeCommitments(transcript *Transcript) (vss.Commitments, error) {
-	return vss.DecodeCommitments(s.Group, transcript.Commitments, int(s.Threshold))
+	return vss.DecodeHintedCommitments(s.Group, transcript.Commitments, transcript.Hints, int(s.Threshold))
 }
 
 // ListPublicCommitments returns the RFC 9591 encodings of a verified record's commitments.
@@ -106,15 +106,17 @@ func (s *Session) DeriveOffset(record *KeyRecord) (group.Scalar, error) {
 	return DeriveOffset(s.Group, s.Context, record.OffsetProof)
 }
 
-// shiftConstant returns a copy of commitments with offset added to the constant term, and the new constant term.
-func (s *Session) shiftConstant(commitments []byte, offset group.Point) ([]byte, group.Point, error) {
-	constant, err := s.decodeConstant(commitments)
+// shiftConstant adds offset to the constant term of transcript, in new slices, and returns the new constant term.
+func (s *Session) shiftConstant(transcript *Transcript, offset group.Point) (group.Point, error) {
+	constant, err := s.decodeConstant(transcript)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	constant.Add(constant, offset)
-	return append(constant.Append(make([]byte, 0, len(commitments))), commitments[s.Group.GetPointSize():]...), constant,
-		nil
+	encoded, hint := group.AppendHintedPoints(nil, []group.Point{constant.Add(constant, offset)})
+	transcript.Commitments = slices.Concat(encoded, transcript.Commitments[len(encoded):])
+	transcript.Hints = slices.Clone(transcript.Hints)
+	copy(transcript.Hints, hint)
+	return constant, nil
 }
 
 // NewKeyRecord adds the offset to a verified certificate. The record must stay inside the referee until it is
@@ -130,11 +132,11 @@ func (s *Session) NewKeyRecord(
 	if err != nil {
 		return nil, err
 	}
-	commitments, publicKey, err := s.shiftConstant(record.Commitments, s.Group.NewPoint().MultiplyBase(offset))
+	publicKey, err := s.shiftConstant(&record.Transcript, s.Group.NewPoint().MultiplyBase(offset))
 	if err != nil {
 		return nil, err
 	}
-	record.Commitments, record.PublicKey = commitments, publicKey.AppendPublic(nil)
+	record.PublicKey = publicKey.AppendPublic(nil)
 	return record, nil
 }
 
@@ -191,7 +193,7 @@ func (s *Session) VerifyKeyOrigin(record *KeyRecord) (err error) {
 }
 
 func (s *Session) checkPublicKey(record *KeyRecord) error {
-	publicKey, err := s.decodeConstant(record.Commitments)
+	publicKey, err := s.decodeConstant(&record.Transcript)
 	if err == nil && !bytes.Equal(publicKey.AppendPublic(nil), record.PublicKey) {
 		return errors.New("the public key is not the joint constant term")
 	}

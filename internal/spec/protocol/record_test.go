@@ -227,3 +227,16 @@ func TestSecretsPrintRedacted(t *testing.T) {
 		t.Fatalf("secrets print as %q", printed)
 	}
 }
+
+// A stale hint would cost every member a square root.
+func TestRecordHasTheHintsOfItsCommitments(t *testing.T) {
+	cluster := protocoltest.NewCluster(4, 4, 3)
+	for _, curve := range protocoltest.Curves {
+		s := cluster.NewSession(curve)
+		record := s.IssueUnanimous()
+		points := protocoltest.Require(group.DecodePoints(s.Group, record.Commitments))
+		if _, expected := group.AppendHintedPoints(nil, points); !slices.Equal(record.Hints, expected) {
+			t.Errorf("%v: the record has the hints %x, expected %x", curve, record.Hints, expected)
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (d *Descriptor) GetDealers() []Member {
 // FindIndex returns the index of the member with signingKey, or 0 if there is none.
 func FindIndex(members []Member, signingKey signature.PublicKey) Index {
 	for index := range members {
-		if members[index].SigningKey == signingKey {
+		if key := &members[index].SigningKey; key[0] == signingKey[0] && *key == signingKey { // One byte spares a call.
 			return Index(index + 1)
 		}
 	}

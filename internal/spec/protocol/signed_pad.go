@@ -97,9 +97,10 @@ func CountPads(ranges []PadRange) (padCount int) {
 type PadCommitments struct {
 	// Commitments concatenates the wire encoding of each pad times the generator, in the order of the ranges.
 	Commitments []byte
-	// Hints are those of group.DecodeHintedPoints. The signature does not cover them.
-	Hints     []byte
-	Signature signature.Signature
+	// Hints are those of group.DecodeHintedPoints. The signature covers neither them nor SignatureHint.
+	Hints         []byte
+	Signature     signature.Signature
+	SignatureHint group.Hint
 }
 
 // Transcode implements wire.Value.
@@ -107,6 +108,7 @@ func (p *PadCommitments) Transcode(c *wire.Codec) {
 	c.Bytes(&p.Commitments, MaxPadCount*maxPointSize)
 	c.Bytes(&p.Hints, MaxPadCount*group.HintSize)
 	c.Fixed(p.Signature[:])
+	c.Fixed(p.SignatureHint[:])
 }
 
 // CommitPads returns the operator's commitments to ranges, as their recipient. It is deterministic and keeps no state,
@@ -136,7 +138,7 @@ func (k *Keyring) CommitPads(ranges []PadRange) (*PadCommitments, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.Signature = k.signingKey.Sign(digest)
+	result.Signature, result.SignatureHint = k.signingKey.SignHinted(digest)
 	return result, nil
 }
 
@@ -211,7 +213,7 @@ func (p *PadCommitments) SplitBatches(clusterID ClusterID, recipient *Member, ra
 	}
 	for index := range batches {
 		batches[index].Path = tree.appendPath(make([]byte, 0, bits.Len(uint(len(ranges)))*len(Digest{})), index)
-		batches[index].Signature = p.Signature
+		batches[index].Signature, batches[index].SignatureHint = p.Signature, p.SignatureHint
 	}
 	return batches, nil
 }

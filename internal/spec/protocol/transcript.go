@@ -249,7 +249,7 @@ func (s *Session) verifyDealers(certificate *Certificate) error {
 	if !isValid {
 		return errors.New("the aggregate proof of possession is invalid")
 	}
-	jointConstant, err := s.decodeConstant(certificate.Commitments)
+	jointConstant, err := s.decodeConstant(&certificate.Transcript)
 	if err != nil {
 		return err
 	}
@@ -262,8 +262,9 @@ func (s *Session) verifyDealers(certificate *Certificate) error {
 	return nil
 }
 
-func (s *Session) decodeConstant(commitments []byte) (group.Point, error) {
-	constant, err := s.Group.DecodePoint(commitments[:min(len(commitments), s.Group.GetPointSize())])
+func (s *Session) decodeConstant(transcript *Transcript) (group.Point, error) {
+	encoded, hint := transcript.Commitments, group.GetHint(transcript.Hints, 0)
+	constant, err := group.DecodeHintedPoint(s.Group, encoded[:min(len(encoded), s.Group.GetPointSize())], hint[:])
 	if err != nil {
 		return nil, fmt.Errorf("joint constant term: %w", err)
 	}
