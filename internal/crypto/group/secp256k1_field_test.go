@@ -201,3 +201,21 @@ func TestSelectPointReturnsEachPointAndItsNegation(t *testing.T) {
 		}
 	}
 }
+
+// The operands are square roots of chosen results, and have limbs whose product has a chosen low half.
+func TestSquareMatchesBigIntegers(t *testing.T) {
+	random, limbModulus := rand.New(rand.NewPCG(25, 26)), new(big.Int).Lsh(big.NewInt(1), 64)
+	for range 10000 {
+		var root fieldElement
+		root.findSquareRoot(drawEdgeElement(random))
+		a, i, j := drawEdgeElement(random), random.IntN(4), random.IntN(4)
+		a[i] = random.Uint64() | 1
+		a[j] = new(big.Int).ModInverse(new(big.Int).SetUint64(a[i]), limbModulus).Uint64() * drawEdgeElement(random)[0]
+		for _, operand := range []*fieldElement{&root, convertToElement(convertFromElement(a))} {
+			value := convertFromElement(operand)
+			if square := new(fieldElement).squareElement(operand); *square != *convertToElement(value.Mul(value, value)) {
+				t.Fatalf("the square of %x is %x", *operand, *square)
+			}
+		}
+	}
+}
