@@ -94,6 +94,17 @@ func (e *fieldElement) negateElement(a *fieldElement) *fieldElement {
 	return e.subtractElements(&fieldElement{}, a)
 }
 
+// halveElement adds p to an odd a, and drops the lowest bit.
+func (e *fieldElement) halveElement(a *fieldElement) *fieldElement {
+	isOdd := a[0] & 1
+	r0, borrow := bits.Sub64(a[0], secpComplement&-isOdd, 0)
+	r1, borrow := bits.Sub64(a[1], 0, borrow)
+	r2, borrow := bits.Sub64(a[2], 0, borrow)
+	r3, borrow := bits.Sub64(a[3], 0, borrow)
+	e[0], e[1], e[2], e[3] = r0>>1|r1<<63, r1>>1|r2<<63, r2>>1|r3<<63, r3>>1|(isOdd-borrow)<<63
+	return e
+}
+
 // multiplyElements repeats the block of a row, because the compiler does not inline a function of that size. A block
 // adds a limb times four limbs to four limbs, first the odd ones and then the even ones. The sum is below 2^320, so its
 // highest limb cannot overflow.

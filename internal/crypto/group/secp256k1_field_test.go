@@ -43,6 +43,9 @@ func requireFieldOperations(t *testing.T, a, b *fieldElement) {
 	if square := *a; *square.squareElement(&square) != *new(fieldElement).multiplyElements(a, a) {
 		t.Fatalf("the square of %x is %x", *a, square)
 	}
+	if half := *a; *half.halveElement(&half).addElements(&half, &half) != *a {
+		t.Fatalf("twice the half of %x is %x", *a, half)
+	}
 	for _, factor := range []uint64{3 * secpB, b[0] >> 1, b[3] >> 1} {
 		expected := convertToElement(new(big.Int).Mul(convertFromElement(a), new(big.Int).SetUint64(factor)))
 		if product := *a; *product.scaleElement(&product, factor) != *expected {

@@ -48,31 +48,50 @@ func (v *jacobianPoint) Set(p *jacobianPoint) *jacobianPoint {
 
 // Add takes 16 field multiplications, or 11 if q has z = 1.
 func (v *jacobianPoint) Add(p, q *jacobianPoint) *jacobianPoint {
-	if p.z.isZero() {
-		return v.Set(q)
-	}
-	if q.z.isZero() {
+	switch {
+	case q.z.isZero():
 		return v.Set(p)
+	case p.z.isZero():
+		return v.Set(q)
+	case q.z.isOne():
+		return v.addOverCommonZ(p, &p.z, &q.x, &q.y)
 	}
-	// Over a common z, p is (x, y) and q is (x + run, y + rise).
-	var square, run, rise fieldElement
-	x, y, z := p.x, p.y, p.z
-	if !q.z.isOne() {
-		x.multiplyElements(&x, square.squareElement(&q.z))
-		y.multiplyElements(&y, &square).multiplyElements(&y, &q.z)
-		z.multiplyElements(&z, &q.z)
+	var square fieldElement
+	var scaled jacobianPoint
+	scaled.x.multiplyElements(&p.x, square.squareElement(&q.z))
+	scaled.y.multiplyElements(&p.y, &square).multiplyElements(&scaled.y, &q.z)
+	scaled.z.multiplyElements(&p.z, &q.z)
+	return v.addOverCommonZ(&scaled, &p.z, &q.x, &q.y)
+}
+
+// addAffinePoint is Add to the receiver.
+func (v *jacobianPoint) addAffinePoint(q *affinePoint) {
+	if v.z.isZero() {
+		*v = q.convertToJacobian()
+	} else if !q.isIdentity() {
+		v.addOverCommonZ(v, &v.z, &q.x, &q.y)
 	}
-	run.multiplyElements(&q.x, square.squareElement(&p.z)).subtractElements(&run, &x)
-	rise.multiplyElements(&q.y, &square).multiplyElements(&rise, &p.z).subtractElements(&rise, &y)
+}
+
+// addOverCommonZ adds p and the point (x * scale^2, y * scale^3, p.z). Neither is the identity.
+func (v *jacobianPoint) addOverCommonZ(p *jacobianPoint, scale, x, y *fieldElement) *jacobianPoint {
+	// The second point is (p.x + run, p.y + rise, p.z).
+	var square, cube, run, rise, scaledX, scaledY fieldElement
+	square.squareElement(scale)
+	rise.multiplyElements(y, scale)
+	run.multiplyElements(x, &square).subtractElements(&run, &p.x)
+	rise.multiplyElements(&rise, &square).subtractElements(&rise, &p.y)
 	if run.isZero() && rise.isZero() {
 		return v.MultiplyByPowerOfTwo(1, p)
 	}
-	var cube fieldElement
-	cube.multiplyElements(square.squareElement(&run), &run)
-	x.multiplyElements(&x, &square)
-	v.z.multiplyElements(&z, &run) // It is zero for opposite points.
-	v.x.squareElement(&rise).subtractElements(&v.x, &cube).subtractElements(&v.x, &x).subtractElements(&v.x, &x)
-	v.y.subtractElements(&x, &v.x).multiplyElements(&v.y, &rise).subtractElements(&v.y, y.multiplyElements(&y, &cube))
+	square.squareElement(&run)
+	v.z.multiplyElements(&p.z, &run) // It is zero for opposite points.
+	cube.multiplyElements(&square, &run)
+	scaledX.multiplyElements(&p.x, &square)
+	scaledY.multiplyElements(&p.y, &cube)
+	v.x.squareElement(&rise).subtractElements(&v.x, &cube)
+	v.x.subtractElements(&v.x, &scaledX).subtractElements(&v.x, &scaledX)
+	v.y.subtractElements(&scaledX, &v.x).multiplyElements(&v.y, &rise).subtractElements(&v.y, &scaledY)
 	return v
 }
 
@@ -84,18 +103,22 @@ func (v *jacobianPoint) Subtract(p, q *jacobianPoint) *jacobianPoint {
 
 // MultiplyByPowerOfTwo takes 7 field multiplications per doubling. The identity keeps its z of zero.
 func (v *jacobianPoint) MultiplyByPowerOfTwo(exponent int, p *jacobianPoint) *jacobianPoint {
-	v.Set(p)
+	if exponent == 0 {
+		return v.Set(p)
+	}
+	// The tangent has the slope rise / y, with rise = 3x^2 / 2.
+	var square, rise, scaledX, scaledY fieldElement
 	for range exponent {
-		// The tangent has the slope rise / run, or 3x^2 / 2y.
-		var square, run, rise, x, y fieldElement
-		square.squareElement(&v.x)
-		rise.addElements(&square, &square).addElements(&rise, &square)
-		run.addElements(&v.y, &v.y)
-		x.multiplyElements(&v.x, square.squareElement(&run))
-		y.multiplyElements(&v.y, &run).multiplyElements(&y, &square)
-		v.z.multiplyElements(&v.z, &run)
-		v.x.squareElement(&rise).subtractElements(&v.x, &x).subtractElements(&v.x, &x)
-		v.y.subtractElements(&x, &v.x).multiplyElements(&v.y, &rise).subtractElements(&v.y, &y)
+		square.squareElement(&p.x)
+		scaledY.squareElement(&p.y)
+		v.z.multiplyElements(&p.z, &p.y)
+		rise.halveElement(&square).addElements(&rise, &square)
+		scaledX.multiplyElements(&p.x, &scaledY)
+		v.x.squareElement(&rise)
+		scaledY.squareElement(&scaledY)
+		v.x.subtractElements(&v.x, &scaledX).subtractElements(&v.x, &scaledX)
+		v.y.subtractElements(&scaledX, &v.x).multiplyElements(&v.y, &rise).subtractElements(&v.y, &scaledY)
+		p = v
 	}
 	return v
 }

@@ -48,7 +48,7 @@ func sumSecpProducts(scalars []Scalar, points []Point) Point {
 			total.MultiplyByPowerOfTwo(1, &total)
 		}
 		if len(s.terms[position]) > 0 {
-			total.Add(&total, new(s.partials[s.starts[position]].convertToJacobian()))
+			total.addAffinePoint(&s.partials[s.starts[position]])
 			s.terms[position] = s.terms[position][:0]
 		}
 	}

@@ -46,7 +46,7 @@ func combineUnitRows(weights []unitWeight, rows [][]Point) []Point {
 	for column := range totals {
 		var total jacobianPoint
 		for position := length - 1; position >= 0; position-- {
-			total.MultiplyByPowerOfTwo(1, &total).Add(&total, new(sums[position*columnCount+column].convertToJacobian()))
+			total.MultiplyByPowerOfTwo(1, &total).addAffinePoint(&sums[position*columnCount+column])
 		}
 		totals[column] = total.convertToPoint()
 	}
