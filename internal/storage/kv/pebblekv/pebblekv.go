@@ -75,6 +75,9 @@ func Open(directory string, options Options) (*Store, error) {
 	settings := buildPebbleSettings(options.Profile)
 	settings.Logger = logger
 	settings.FS = failStopFS{walChecksumFS{ownerFS{vfs.Default}}, logger}
+	if options.Profile != ProfileSmall {
+		settings.FS = tableBufferFS{settings.FS}
+	}
 	settings.EventListener = &pebble.EventListener{
 		BackgroundError: logger.reportBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -179,6 +179,8 @@ func buildQuietSettings(fileSystem vfs.FS) *pebble.Options {
 type crashImage struct {
 	disk           *vfs.MemFS
 	syncedRowCount uint32
+	// buffersTables adds tableBufferFS.
+	buffersTables bool
 }
 
 // splitReuseFS avoids MemFS.ReuseForWrite, which takes a read lock twice and so can deadlock with CrashClone.
@@ -214,12 +216,15 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 			defer mutex.Unlock()
 			count := syncedRowCount.Load()
 			images = append(images, crashImage{image.disk.CrashClone(
-				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count})
+				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count,
+				image.buffersTables})
 		}
 		return nil
 	}))
 	settings := buildQuietSettings(walChecksumFS{splitReuseFS{crashingDisk}})
-	settings.MemTableSize = 64 << 10
+	if settings.MemTableSize = 64 << 10; image.buffersTables {
+		settings.FS = tableBufferFS{settings.FS}
+	}
 	db, err := openDatabase("/", settings)
 	requireNoError(t, err)
 	start, err := countRows(pebbleReader{source: db})
@@ -256,6 +261,13 @@ func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) {
 		}
 	}
 	t.Logf("opened %d crash images", 4*len(images))
+}
+
+func TestBufferedTablesSurviveACrashAtAnyOperation(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, image := range collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem(), buffersTables: true}, 40, random) {
+		collectCrashImages(t, image, 0, random)
+	}
 }
 
 func TestTruncatedWALAfterAPowerLossIsRefusedOrLosesNoSyncedRow(t *testing.T) {
