@@ -66,7 +66,9 @@ func mutateBatch(t *rapid.T, batch kv.Batch, model map[string]string) {
 		batch.DeleteRange([]byte(key), []byte(end))
 		maps.DeleteFunc(model, func(other, _ string) bool { return other >= key && other < end })
 	default:
-		model[key] = rapid.StringMatching(`[x-z]{0,2}`).Draw(t, "value")
+		// A row cache keeps only values of up to 1 KiB.
+		model[key] = strings.Repeat(rapid.StringMatching(`[x-z]{0,2}`).Draw(t, "value"),
+			rapid.SampledFrom([]int{1, 1, 1, 1, 1, 600}).Draw(t, "repetitions"))
 		batch.Set([]byte(key), []byte(model[key]))
 	}
 }
@@ -89,6 +91,7 @@ func TestStoresMatchModel(t *testing.T) {
 		"memory":       kvtest.NewMemory(),
 		"write-back":   writeback.New(kvtest.NewMemory()),
 		"row cache":    rowcache.New(kvtest.NewMemory(), 2<<10),
+		"large cache":  rowcache.New(kvtest.NewMemory(), 1<<20),
 		"small pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileSmall}),
 		"large pebble": openTestPebble(t, t.TempDir(), pebblekv.Options{Profile: pebblekv.ProfileLarge}),
 	} {
@@ -100,8 +103,9 @@ func TestStoresMatchModel(t *testing.T) {
 				batch := store.NewBatch()
 				defer batch.Close()
 				for range rapid.IntRange(0, 20).Draw(t, "count") {
-					mutateBatch(t, batch, pending)
-					checkReader(t, batch, pending)
+					if mutateBatch(t, batch, pending); rapid.IntRange(0, 3).Draw(t, "read") > 0 { // A scan flushes a row cache.
+						checkReader(t, batch, pending)
+					}
 				}
 				checkReader(t, store, model)
 				if rapid.Bool().Draw(t, "commit") {

@@ -5,6 +5,7 @@ package rowcache
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
@@ -85,48 +86,81 @@ func (s *Store) NewBatch() kv.Batch {
 	return &batch{Batch: s.Store.NewBatch(), store: s, writes: make(map[string][]byte)}
 }
 
-// batch passes every mutation to the underlying batch, and keeps a copy for its own reads and for the cache.
+// batch keeps its mutations for its own reads and for the cache. It passes the small ones to the underlying batch as
+// late as it can, each key once and in key order, in which Pebble inserts them faster.
 type batch struct {
 	kv.Batch
 	store *Store
 	// writes holds the values as Store.current does. It is nil once the batch is too large or has deleted a range.
 	writes     map[string][]byte
 	writeBytes int
+	// deferredKeys lists the keys of writes whose mutations the underlying batch may lack.
+	deferredKeys []string
 }
 
 // oversizedValue stands in batch.writes for any value above maxValueSize, which only the underlying batch holds.
 var oversizedValue = make([]byte, maxValueSize+1)
 
-func (b *batch) recordWrite(key, value []byte) {
-	if len(value) > maxValueSize {
-		value = oversizedValue
+// addMutation takes nil for a deletion.
+func (b *batch) addMutation(key, value []byte) {
+	b.writeBytes += len(key) + min(len(value), maxValueSize) + rowOverheadBytes
+	if b.writeBytes > b.store.mapCapacityBytes {
+		b.discardWrites()
+	}
+	switch {
+	case b.writes == nil:
+		b.passMutation(key, value)
+	case len(value) > maxValueSize:
+		b.passMutation(key, value)
+		b.writes[string(key)] = oversizedValue
+	default:
+		copiedKey := string(key)
+		b.writes[copiedKey], b.deferredKeys = bytes.Clone(value), append(b.deferredKeys, copiedKey)
+	}
+}
+
+func (b *batch) passMutation(key, value []byte) {
+	if value == nil {
+		b.Batch.Delete(key)
 	} else {
-		value = bytes.Clone(value)
+		b.Batch.Set(key, value)
 	}
-	if b.writeBytes += len(key) + len(value) + rowOverheadBytes; b.writeBytes > b.store.mapCapacityBytes {
-		b.writes = nil
+}
+
+func (b *batch) passDeferredMutations() {
+	slices.Sort(b.deferredKeys)
+	var buffer []byte
+	for _, key := range slices.Compact(b.deferredKeys) {
+		if value := b.writes[key]; len(value) <= maxValueSize {
+			buffer = append(buffer[:0], key...)
+			b.passMutation(buffer, value)
+		}
 	}
-	if b.writes != nil {
-		b.writes[string(key)] = value
-	}
+	b.deferredKeys = b.deferredKeys[:0]
+}
+
+func (b *batch) discardWrites() {
+	b.passDeferredMutations()
+	b.writes = nil
 }
 
 func (b *batch) Set(key, value []byte) {
-	b.Batch.Set(key, value)
 	if value == nil {
 		value = []byte{}
 	}
-	b.recordWrite(key, value)
+	b.addMutation(key, value)
 }
 
-func (b *batch) Delete(key []byte) {
-	b.Batch.Delete(key)
-	b.recordWrite(key, nil)
-}
+func (b *batch) Delete(key []byte) { b.addMutation(key, nil) }
 
 func (b *batch) DeleteRange(start, end []byte) {
+	b.discardWrites()
 	b.Batch.DeleteRange(start, end)
-	b.writes = nil
+}
+
+func (b *batch) Scan(start, end []byte, visit kv.Visitor) error {
+	b.passDeferredMutations()
+	return b.Batch.Scan(start, end, visit)
 }
 
 func (b *batch) Get(key []byte) ([]byte, error) {
@@ -144,6 +178,7 @@ func (b *batch) Commit(durability kv.Durability) error {
 	if b.writes != nil && len(b.writes) == 0 {
 		return b.Batch.Commit(durability)
 	}
+	b.passDeferredMutations()
 	s := b.store
 	s.mutex.Lock()
 	if b.writes == nil {
