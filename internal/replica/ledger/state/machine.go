@@ -5,6 +5,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -110,26 +111,39 @@ func (m *Machine) applyCommand(batch table.Batch, command *Command) (Result, err
 // CheckCommand returns the *Rejection that command would meet at this view, or nil, or a storage error.
 // A leader uses it to keep invalid input out of the Raft log. It verifies what Apply verifies, and also
 // refuses protocol versions that this build does not implement.
-func (v *View) CheckCommand(command *Command) error {
-	encoded := wire.Encode(command)
-	decoded, err := decodeCommand(encoded)
-	if err != nil {
-		return newRejection(ErrInvalid, "%v", err)
+func (v *View) CheckCommand(command *Command) error { return v.CheckCommands([]*Command{command})[0] }
+
+// CheckCommands returns the result of CheckCommand for each command by itself. It verifies their signatures together.
+func (v *View) CheckCommands(commands []*Command) []error {
+	errs, decoded, encoded := make([]error, len(commands)), make([]*Command, len(commands)), make([][]byte, len(commands))
+	for index, command := range commands {
+		encoded[index] = wire.Encode(command)
+		var err error
+		if decoded[index], err = decodeCommand(encoded[index]); err != nil {
+			errs[index] = newRejection(ErrInvalid, "%v", err)
+		} else if issue, isIssue := decoded[index].Body.(*record.Issue); isIssue {
+			v.precomputeIssue(issue, decoded[index], encoded[index])
+		}
 	}
-	issue, isIssue := decoded.Body.(*record.Issue)
-	if isIssue { // Apply then finds its signatures verified.
-		v.precomputeIssue(issue, decoded, encoded)
-		v.verifyIssues([]*Command{decoded})
+	v.verifyIssues(slices.Clone(decoded))
+	for index := range commands {
+		if errs[index] == nil {
+			errs[index] = v.checkDecodedCommand(decoded[index], encoded[index])
+		}
 	}
+	return errs
+}
+
+func (v *View) checkDecodedCommand(decoded *Command, encoded []byte) error {
 	if selection := GetVersionSelection(decoded.Body); selection != nil {
 		if err := selection.Version.CheckSessionSupport(); err != nil {
 			return newRejection(ErrInvalid, "%v", err)
 		}
 	}
-	_, err = prepareMutation(v, decoded)
-	if known := &decoded.precomputed; isIssue && err == nil {
+	_, err := prepareMutation(v, decoded)
+	if issue, isIssue := decoded.Body.(*record.Issue); isIssue && err == nil {
 		start, end := locateKeyRecord(decoded, issue, len(encoded))
-		v.checkedKeys.storeDigest(known.openIndex, encoded[start:end], known.verificationDigest)
+		v.checkedKeys.storeDigest(decoded.precomputed.openIndex, encoded[start:end], decoded.precomputed.verificationDigest)
 	}
 	if signed, isAction := decoded.Body.(*record.SignedAction); isAction && err == nil {
 		return checkSubmittedAction(v, signed)

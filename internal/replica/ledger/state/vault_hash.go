@@ -30,6 +30,9 @@ func (v *View) hasTenantHash(owner log.Owner, hash protocol.Digest) bool {
 // It is not the stored hash if, before version 3, a faulty leader chose that.
 func (v *View) ComputeVaultHash(owner log.Owner) (protocol.Digest, error) {
 	salt := v.DeriveSalt(owner)
+	if GetRules(v.Genesis.ProtocolVersion).HashesTenant { // This ledger has never accepted another hash.
+		return protocol.ComputeTenantVaultHash(salt, owner.Tenant, owner.VaultID), nil
+	}
 	earlierHash := protocol.ComputeVaultHash(salt, owner.VaultID)
 	if !v.Rules.HashesTenant {
 		return earlierHash, nil

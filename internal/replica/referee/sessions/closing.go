@@ -90,9 +90,7 @@ func (m *manager) issueKey(s *session, key *protocol.VerifiedKey) {
 // checkAndProposeKey checks key, which a follower may have sent, and then waits for any evidence that has arrived.
 // A result or abort that has arrived during the check stays queued, for the case that the ledger rejects this key.
 func (m *manager) checkAndProposeKey(s *session, key *protocol.VerifiedKey, done func(error)) {
-	view, command := m.GetView(), m.newIssue(s, key)
-	var err error
-	m.Offload(func() { err = view.CheckCommand(command) }, func() {
+	m.keyChecks.addCheck(m.Context, m.newIssue(s, key), func(err error) {
 		if err != nil || s.phase == phaseFinished {
 			done(err)
 			return

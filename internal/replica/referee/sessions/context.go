@@ -11,7 +11,7 @@ import (
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
-	CheckCommand(command *state.Command) error
+	CheckCommands(commands []*state.Command) []error
 	FindSession(id protocol.SessionID) (*state.Session, error)
 	GetAuthority() *protocol.Authority
 	GetAuthorityAt(index uint64) *protocol.Authority

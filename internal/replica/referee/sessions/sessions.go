@@ -32,6 +32,7 @@ type manager struct {
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics
 
+	keyChecks      keyCheckBatch
 	attempts       *machine.AttemptClock
 	pool           *machine.PoolCondition
 	reachability   machine.Reachability
