@@ -9,12 +9,12 @@ const maxSmallBufferSize = 16 << 10
 
 // The pools hold queues and ciphertext buffers, so that an idle link holds neither. A broadcast uses one buffer per
 // link, so the garbage collector never empties a sync.Pool. Each class of large buffers therefore has a limit
-// (journal/replica-memory.md). They fit a witness's piece, the ciphertext of a flush, and a batch of outcomes
-// or one signer's ECDSA products.
+// (journal/replica-memory.md). They fit a witness's piece, the ciphertext of a flush, a batch of outcomes
+// or one signer's ECDSA products, and a segment's outcomes for a follower's worker.
 var (
 	smallBuffers = sync.Pool{New: func() any { return new([]byte) }}
 	largeClasses = [...]*bufferClass{{size: 64 << 10, maxCount: 128}, {size: 256 << 10, maxCount: 64},
-		{size: 1408 << 10, maxCount: 24}}
+		{size: 1408 << 10, maxCount: 22}, {size: 4 << 20, maxCount: 2}}
 )
 
 // bufferClass reuses the buffer that was released last, which is the most likely to be in the processor's cache.

@@ -108,7 +108,7 @@ func (r *Real) Offload(work, done func()) {
 func (r *Real) startWorker() chan job {
 	jobs := make(chan job, 1)
 	r.workers.Go(func() {
-		growStack()
+		GrowStack()
 		for r.runJob(jobs) {
 		}
 	})
@@ -134,11 +134,11 @@ func (r *Real) runJob(jobs chan job) (isReused bool) {
 	return isReused
 }
 
-// growStack enlarges a new goroutine's stack while it is empty. Otherwise the runtime copies it at each doubling, which
+// GrowStack enlarges a new goroutine's stack while it is empty. Otherwise the runtime copies it at each doubling, which
 // costs 2% of a replica's processor time.
 //
 //go:noinline
-func growStack() {
+func GrowStack() {
 	var frame [20 << 10]byte
 	runtime.KeepAlive(&frame)
 }

@@ -20,6 +20,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/console"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/query"
@@ -99,6 +100,14 @@ type server struct {
 	handlers sync.RWMutex
 }
 
+// growStack saves three copies of each request's stack, which the interceptors and Pebble take to 32 KiB.
+func growStack(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		eventloop.GrowStack()
+		next.ServeHTTP(response, request)
+	})
+}
+
 // Serve answers requests on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
 	s := &server{Options: options, vaultHashKey: options.Keys.DeriveVaultHashKey(),
@@ -143,7 +152,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		keyforgev1.KeyforgeServiceStreamKeyFileProcedure, local)
 	routes.HandleFunc(apilink.ProbePath, s.serveProbe)
 	routes.Handle(console.Path, s.newConsoleHandler())
-	httpServer := &http.Server{Handler: s.attachAuthorityChanges(s.requireCaller(limitRequestSize(routes))),
+	httpServer := &http.Server{Handler: growStack(s.attachAuthorityChanges(s.requireCaller(limitRequestSize(routes)))),
 		MaxHeaderBytes: maxHeaderSize,
 		TLSConfig:      s.identity.NewServerConfig(), ReadHeaderTimeout: headerTimeout,
 		ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,

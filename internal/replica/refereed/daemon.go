@@ -47,6 +47,7 @@ func Initialize(dataDirectory string, genesis *protocol.Genesis) error {
 
 // Run serves as a referee replica until ctx ends or the disk fails.
 func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) error {
+	requestHugePages()
 	return RunWithMiddleware(ctx, settings, t, nil)
 }
 
