@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/authorityfile"
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/heap"
 	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
@@ -157,8 +158,9 @@ func Open(options Options) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.Listen != "" { // Otherwise a replica's or a coordinator's first session waits for them.
-		group.PrepareBaseTables()
+	if options.Listen != "" {
+		group.PrepareBaseTables() // Otherwise a replica's or a coordinator's first session waits for them.
+		heap.UseHugePagesUnderLoad()
 	}
 	s.Sender = (translatingSender{s})
 	if err := s.openRecorder(options); err != nil {

@@ -2,11 +2,11 @@ package operator
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/node/heap"
 )
 
 const (
@@ -16,31 +16,22 @@ const (
 	busyAllocationRate = 1 << 20
 )
 
-// collectorTuner adapts the garbage collector to the allocation rate after each collection. It needs no timer, which
-// would wake an idle operator; the runtime collects at least every two minutes.
-type collectorTuner struct {
-	percent       int
-	tuningTime    time.Time
-	allocatedSize uint64
-}
-
-// tuneGarbageCollector starts a collectorTuner for the lifetime of the process, unless GOGC is set.
+// tuneGarbageCollector adapts the garbage collector to the allocation rate for the lifetime of the process, unless GOGC
+// is set.
 var tuneGarbageCollector = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		new(collectorTuner).adjustPercent()
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	current := idleCollectionPercent
+	debug.SetGCPercent(current)
+	heap.WatchAllocationRate(time.Nanosecond, func(bytesPerSecond float64) {
+		percent := idleCollectionPercent
+		if bytesPerSecond >= busyAllocationRate {
+			percent = busyCollectionPercent
+		}
+		if percent != current {
+			current = percent
+			debug.SetGCPercent(percent)
+		}
+	})
 })
-
-func (t *collectorTuner) adjustPercent() {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(samples)
-	percent, size := idleCollectionPercent, samples[0].Value.Uint64()
-	if float64(size-t.allocatedSize) >= busyAllocationRate*time.Since(t.tuningTime).Seconds() {
-		percent = busyCollectionPercent
-	}
-	if percent != t.percent {
-		debug.SetGCPercent(percent)
-	}
-	*t = collectorTuner{percent, time.Now(), size}
-	runtime.AddCleanup(new(*byte), (*collectorTuner).adjustPercent, t) // The next collection frees that object.
-}
