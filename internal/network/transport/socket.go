@@ -2,7 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,7 +32,7 @@ type socket struct {
 	readCallback, writeCallback func(descriptor uintptr) bool
 	readBuffer                  []byte
 	readCount                   int
-	readError                   error
+	readError                   syscall.Errno
 	unwritten                   []byte
 	writeError                  error
 
@@ -70,7 +69,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case s.readError != nil:
+	case s.readError != 0:
 		return 0, os.NewSyscallError("read", s.readError)
 	case s.readCount == 0:
 		return 0, io.EOF
@@ -82,8 +81,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
 	for {
 		s.readCount, s.readError = readDescriptor(descriptor, s.readBuffer)
-		if !errors.Is(s.readError, syscall.EINTR) {
-			return !errors.Is(s.readError, syscall.EAGAIN)
+		if s.readError != syscall.EINTR {
+			return s.readError != syscall.EAGAIN
 		}
 	}
 }
@@ -131,14 +130,14 @@ func (s *socket) flushOutput() error {
 
 func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
 	for len(s.unwritten) > 0 {
-		count, err := writeDescriptor(descriptor, s.unwritten)
-		switch {
-		case err == nil:
+		switch count, errno := writeDescriptor(descriptor, s.unwritten); errno {
+		case 0:
 			s.unwritten = s.unwritten[count:]
-		case errors.Is(err, syscall.EAGAIN):
+		case syscall.EAGAIN:
 			return false
-		case !errors.Is(err, syscall.EINTR):
-			s.writeError = err
+		case syscall.EINTR:
+		default:
+			s.writeError = errno
 			return true
 		}
 	}

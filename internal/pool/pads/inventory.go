@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -136,6 +137,9 @@ func (v *Inventory) TakePads(
 		streams, isComplete = append(streams, s), isComplete && s.countPads() > 0
 	}
 	var pads []protocol.SignedPad
+	if isComplete {
+		pads = slices.Grow(pads, len(streams))
+	}
 	for _, s := range streams {
 		if isComplete {
 			pads = append(pads, v.takePad(s))

@@ -8,13 +8,13 @@ import (
 
 // Union numbers the pointer types that implement the interface U.
 type Union[U Value] struct {
-	typeByKind map[uint8]reflect.Type
+	typeByKind [256]reflect.Type
 	kindByType map[reflect.Type]uint8
 }
 
 // NewUnion returns the union of the types of prototypes, which are nil pointers.
 func NewUnion[U Value](prototypes map[uint8]U) *Union[U] {
-	u := &Union[U]{typeByKind: make(map[uint8]reflect.Type), kindByType: make(map[reflect.Type]uint8)}
+	u := &Union[U]{kindByType: make(map[reflect.Type]uint8)}
 	for kind, prototype := range prototypes {
 		pointerType := reflect.TypeOf(prototype)
 		u.typeByKind[kind], u.kindByType[pointerType] = pointerType.Elem(), kind
@@ -24,12 +24,11 @@ func NewUnion[U Value](prototypes map[uint8]U) *Union[U] {
 
 // AddKind returns a copy of the union that also has the type of prototype.
 func (u *Union[U]) AddKind(kind uint8, prototype U) *Union[U] {
-	if existing, isUsed := u.typeByKind[kind]; isUsed {
+	if existing := u.typeByKind[kind]; existing != nil {
 		panic(fmt.Sprintf("wire: kind %d is that of %v", kind, existing))
 	}
-	extended := NewUnion(map[uint8]U{kind: prototype})
-	maps.Copy(extended.typeByKind, u.typeByKind)
-	maps.Copy(extended.kindByType, u.kindByType)
+	extended, pointerType := &Union[U]{u.typeByKind, maps.Clone(u.kindByType)}, reflect.TypeOf(prototype)
+	extended.typeByKind[kind], extended.kindByType[pointerType] = pointerType.Elem(), kind
 	return extended
 }
 
@@ -44,8 +43,8 @@ func (u *Union[U]) GetKind(value U) uint8 {
 
 // NewValue returns a pointer to a zero value of kind, or false if kind is unknown.
 func (u *Union[U]) NewValue(kind uint8) (value U, found bool) {
-	valueType, found := u.typeByKind[kind]
-	if !found {
+	valueType := u.typeByKind[kind]
+	if valueType == nil {
 		return value, false
 	}
 	return reflect.New(valueType).Interface().(U), true
