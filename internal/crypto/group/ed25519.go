@@ -75,11 +75,12 @@ func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar {
 	return SetReduced(&scalar{id: Ed25519}, wide)
 }
 
-// minBucketPointCount is the size from which the library's method of Pippenger is faster than that of Straus.
-const minBucketPointCount = 400
+// The library is faster below minOwnSumPointCount, where its vectorized doublings dominate, and from
+// minBucketPointCount on, by the method of Pippenger. Between them it would tabulate every point, in new memory.
+const minOwnSumPointCount, minBucketPointCount = 8, 400
 
 func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
-	if len(points) < minBucketPointCount {
+	if len(points) >= minOwnSumPointCount && len(points) < minBucketPointCount {
 		return SumPreparedProducts(scalars, points, nil, nil)
 	}
 	convertedScalars, scalarPointers := make([]voiscalar.Scalar, len(scalars)), make([]*voiscalar.Scalar, len(scalars))
