@@ -90,11 +90,7 @@ func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	if g.GetID() == Secp256k1 {
 		return multiplySecpBaseEach(scalars)
 	}
-	products := newPoints(g, len(scalars))
-	for i, s := range scalars {
-		products[i].MultiplyBase(s)
-	}
-	return products
+	return multiplyEdwardsBaseEach(scalars)
 }
 
 // MultiplyBaseEachPublic is MultiplyBaseEach in variable time. It is faster for 20 or more scalars.
@@ -105,9 +101,10 @@ func MultiplyBaseEachPublic(g Group, scalars []Scalar) []Point {
 	return MultiplyBaseEach(g, scalars)
 }
 
-// PrepareBaseTables builds the tables that the first calls of MultiplyBase and MultiplyBaseEachPublic would build.
+// PrepareBaseTables builds the tables that the first calls of MultiplyBaseEach and MultiplyBaseEachPublic would build.
 func PrepareBaseTables() {
 	getSecpBaseTable()
+	getEdwardsBaseTable()
 	getPublicBaseTable()
 }
 
