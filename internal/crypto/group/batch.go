@@ -90,7 +90,11 @@ func MultiplyBaseEach(g Group, scalars []Scalar) []Point {
 	if g.GetID() == Secp256k1 {
 		return multiplySecpBaseEach(scalars)
 	}
-	return multiplyEdwardsBaseEach(scalars)
+	products := newPoints(g, len(scalars))
+	for i, s := range scalars {
+		products[i].MultiplyBase(s)
+	}
+	return products
 }
 
 // MultiplyBaseEachPublic is MultiplyBaseEach in variable time. It is faster for 20 or more scalars.
@@ -101,10 +105,9 @@ func MultiplyBaseEachPublic(g Group, scalars []Scalar) []Point {
 	return MultiplyBaseEach(g, scalars)
 }
 
-// PrepareBaseTables builds the tables that the first calls of MultiplyBaseEach and MultiplyBaseEachPublic would build.
+// PrepareBaseTables builds the tables that the first calls of MultiplyBase and MultiplyBaseEachPublic would build.
 func PrepareBaseTables() {
 	getSecpBaseTable()
-	getEdwardsBaseTable()
 	getPublicBaseTable()
 }
 

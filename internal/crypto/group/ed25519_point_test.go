@@ -198,15 +198,3 @@ func TestMultiplesOfThePrimeMapToTheIdentity(t *testing.T) {
 		}
 	}
 }
-
-// A dealing's bytes depend on the curve point, and not only on the element that it denotes.
-func TestEdwardsBaseTableMatchesTheLibrary(t *testing.T) {
-	g := Ed25519Group
-	scalars := listBaseTestScalars(g, &getEdwardsBaseTable().baseRecoder)
-	for i, product := range multiplyBaseInParts(g, scalars) {
-		quotient := convertToEdwardsScalar(g.NewScalar().Multiply(scalars[i], inverseCofactor))
-		if convertToReference(t, product).Equal(new(edwards25519.Point).ScalarBaseMult(quotient)) != 1 {
-			t.Fatalf("the product for the scalar %x differs from the library's", scalars[i].Append(nil))
-		}
-	}
-}

@@ -27,17 +27,17 @@ func listAffineMultiples(p Point, maxBits, digitBits int) []affineCoordinates {
 func newEdwardsWindowTable(p Point, maxBits int) edwardsWindowTable {
 	var blocks []limbBlock
 	for index, affine := range listAffineMultiples(p, maxBits, edwardsDigitBits) {
-		if index%(edwardsWindowSize+1) != 0 {
-			blocks = append(blocks, affine.convertToBlock())
+		if index%(edwardsWindowSize+1) == 0 {
+			continue
 		}
+		var block limbBlock
+		for limb := range len(block) / 2 {
+			block[limb] = binary.LittleEndian.Uint64(affine.x[8*limb:])
+			block[len(block)/2+limb] = binary.LittleEndian.Uint64(affine.y[8*limb:])
+		}
+		blocks = append(blocks, block)
 	}
 	return newScanTables(blocks, edwardsWindowSize)
-}
-
-func (a *affineCoordinates) convertToBlock() (block limbBlock) {
-	loadInteger(block[:len(block)/2], Ed25519, a.x[:])
-	loadInteger(block[len(block)/2:], Ed25519, a.y[:])
-	return block
 }
 
 func (t edwardsWindowTable) addMultiple(sum Point, value *multiplier, bitCount int) {

@@ -1,28 +1,73 @@
 package group
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 )
 
-// minAffineAdditionCount affine additions save as much as an inversion costs. See base_digits.go.
-const minAffineAdditionCount = 22
+// Products of secret scalars and the secp256k1 generator, in constant time.
+//
+// A scalar is a sum of odd signed digits, one per window, so each window selects a point that is not the identity.
+// Adjacent windows are then summed pairwise in affine coordinates, with one inversion for all scalars of a batch: that
+// takes 6 field multiplications per addition instead of 11. The affine formula fails for equal or opposite points, and
+// these cannot occur. Divided by the weight of their lowest window, the sum and the difference of two adjacent groups
+// of windows are odd integers below 2^255, and so not multiples of the group's order. The last addition, which covers
+// more bits, always uses the complete formula. See journal/light-operators.md.
+const (
+	// baseDigitBits balances the scan of a window against the additions that combine the windows.
+	baseDigitBits   = 6
+	baseWindowSize  = 1 << (baseDigitBits - 1)
+	baseWindowCount = (8*ScalarSize + baseDigitBits - 1) / baseDigitBits
+	// An inversion costs as much as minAffineAdditionCount affine additions save.
+	minAffineAdditionCount = 22
+	// maxBaseBatchSize keeps a batch in the second-level cache.
+	maxBaseBatchSize = 32
+)
 
-// secpBaseTable holds the affine coordinates of listBaseMultiples.
+// secpBaseTable holds the affine coordinates of (2j + 1) * 2^(w*baseDigitBits) * G at index j of window w.
 type secpBaseTable struct {
 	affineWindows
-	baseRecoder
+	// The digits of k are 2d - (2^baseDigitBits - 1) for the digits d of (k + offset) * half.
+	offset, half Scalar
 }
 
 var getSecpBaseTable = sync.OnceValue(func() *secpBaseTable {
-	multiples, recoder := listBaseMultiples(secpGroup{}, &secpGenerator)
-	return &secpBaseTable{newAffineWindows(multiples, baseWindowSize), recoder}
+	g, table, base := secpGroup{}, new(secpBaseTable), new(secpGenerator)
+	var multiples []Point
+	table.offset = g.NewScalar().SetUint64(1)
+	for range baseWindowCount {
+		double := g.NewPoint().Add(base, base)
+		multiples = append(multiples, g.NewPoint().Set(base))
+		for range baseWindowSize - 1 {
+			multiples = append(multiples, g.NewPoint().Add(multiples[len(multiples)-1], double))
+		}
+		base.MultiplyByPowerOfTwo(baseDigitBits, base)
+		table.offset.Multiply(table.offset, g.NewScalar().SetUint64(1<<baseDigitBits))
+	}
+	table.affineWindows = newAffineWindows(multiples, baseWindowSize)
+	table.offset.Subtract(table.offset, g.NewScalar().SetUint64(1))
+	table.half = g.NewScalar().Invert(g.NewScalar().SetUint64(2))
+	return table
 })
+
+// baseDigits holds the digits of a recoded scalar, in little-endian order.
+type baseDigits [ScalarSize + 4]byte
+
+func (t *secpBaseTable) recodeScalar(digits *baseDigits, s Scalar) {
+	var recoded uint256
+	field := &scalarFields[Secp256k1]
+	field.addIntegers(&recoded, getInteger(Secp256k1, s), getInteger(Secp256k1, t.offset))
+	field.multiplyIntegers(&recoded, &recoded, getInteger(Secp256k1, t.half))
+	recoded.appendLittleEndian(digits[:0])
+}
 
 // selectTerm stores the point of one window. The sum over all windows is the recoded scalar times the generator.
 func (t *secpBaseTable) selectTerm(term *affinePoint, digits *baseDigits, window int) {
-	index, isNegative := digits.getDigit(window)
-	t.selectPoint(term, window, index, isNegative)
+	offset := window * baseDigitBits
+	digit := int(binary.LittleEndian.Uint32(digits[offset/8:]) >> (offset % 8) & (1<<baseDigitBits - 1))
+	isNegative := 1 - digit>>(baseDigitBits-1)
+	t.selectPoint(term, window, (digit^-isNegative)&(baseWindowSize-1), isNegative)
 }
 
 func (v *secpPoint) MultiplyBase(s Scalar) Point {

@@ -67,12 +67,13 @@ func TestSecpSumOfProductsMatchesTheLibrary(t *testing.T) {
 	}
 }
 
-// listBaseTestScalars returns q - 1, repeated bytes, and every 6-bit value at every sixth bit offset.
-func listBaseTestScalars(g Group, recoder *baseRecoder) []Scalar {
+// The scalars are q - 1, repeated bytes, and every 6-bit value at every sixth bit offset.
+func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
+	g := Secp256k1Group
 	scalars := []Scalar{g.NewScalar().Negate(g.NewScalar().SetUint64(1))}
 	for value := range 256 {
-		repeated := new(big.Int).SetBytes(bytes.Repeat([]byte{byte(value)}, ScalarSize))
-		scalars = append(scalars, g.ReduceScalar((*[64]byte)(encodeInteger(g, repeated, 64))))
+		wide := append(make([]byte, ScalarSize), bytes.Repeat([]byte{byte(value)}, ScalarSize)...)
+		scalars = append(scalars, g.ReduceScalar((*[64]byte)(wide)))
 	}
 	unit := g.NewScalar().SetUint64(1)
 	for range countWindows(8*ScalarSize, secpDigitBits) {
@@ -82,25 +83,15 @@ func listBaseTestScalars(g Group, recoder *baseRecoder) []Scalar {
 		unit.Multiply(unit, g.NewScalar().SetUint64(1<<secpDigitBits))
 	}
 	// These scalars have the earlier ones as their recodings, and so reach every table entry beside extreme digits.
+	table := getSecpBaseTable()
 	for _, s := range scalars[:len(scalars):len(scalars)] {
-		scalars = append(scalars, g.NewScalar().Subtract(g.NewScalar().Add(s, s), recoder.offset))
+		scalars = append(scalars, g.NewScalar().Subtract(g.NewScalar().Add(s, s), table.offset))
 	}
-	return scalars
-}
-
-// multiplyBaseInParts calls MultiplyBaseEach with every size up to more than two batches.
-func multiplyBaseInParts(g Group, scalars []Scalar) (products []Point) {
-	for size := 0; len(products) < len(scalars); size = (size + 1) % (2*maxBaseBatchSize + 2) {
-		remaining := scalars[len(products):]
-		products = append(products, MultiplyBaseEach(g, remaining[:min(size, len(remaining))])...)
+	publicProducts, secretProducts := MultiplyBaseEachPublic(g, scalars), make([]Point, 0, len(scalars))
+	for size := 0; len(secretProducts) < len(scalars); size = (size + 1) % (2*maxBaseBatchSize + 2) {
+		remaining := scalars[len(secretProducts):]
+		secretProducts = append(secretProducts, MultiplyBaseEach(g, remaining[:min(size, len(remaining))])...)
 	}
-	return products
-}
-
-func TestSecpBaseTableMatchesTheLibrary(t *testing.T) {
-	g := Secp256k1Group
-	scalars := listBaseTestScalars(g, &getSecpBaseTable().baseRecoder)
-	publicProducts, secretProducts := MultiplyBaseEachPublic(g, scalars), multiplyBaseInParts(g, scalars)
 	for i, s := range scalars {
 		expected := new(secp256k1.Point).ScalarBaseMult(convertToSecpScalar(s))
 		if !isLibraryPoint(g.NewPoint().MultiplyBase(s), expected) || !isLibraryPoint(publicProducts[i], expected) ||
