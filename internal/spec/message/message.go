@@ -56,6 +56,7 @@ var prototypes = map[byte]Message{
 	60: (*UnusedDealings)(nil),
 	61: (*DealingAuditRequest)(nil),
 	62: (*DealingAuditResponse)(nil),
+	63: (*UnusedCombination)(nil),
 
 	226: (*WorkerAssignment)(nil),
 	227: (*SessionStatus)(nil),

@@ -76,6 +76,8 @@ type DisputeUpdate struct {
 	Dealings []protocol.Dealing
 	// Headers are those of dealings to acknowledge by protocol.CombinedPads.
 	Headers []protocol.Header
+	// UnusedHeaders are those of dealings that the key omits. The member answers them with an UnusedCombination.
+	UnusedHeaders []protocol.Header
 	// Recipients, unless empty, asks the operator to justify its dealing for these members.
 	Recipients protocol.IndexSet
 	// AllowUnsigned permits a justification of which only the receipt is signed.
@@ -99,6 +101,7 @@ func (m *DisputeUpdate) Transcode(c *wire.Codec) {
 	c.Bool(&m.AllowUnsigned)
 	wire.Uint(c, &m.Recipients)
 	wire.List(c, &m.Headers, protocol.MaxCommitteeSize)
+	wire.List(c, &m.UnusedHeaders, protocol.MaxCommitteeSize)
 	wire.Optional(c, &m.Approval)
 	m.ExchangeProofs.Transcode(c)
 }
@@ -135,6 +138,19 @@ type DealingRejection struct {
 func (m *DealingRejection) Transcode(c *wire.Codec) {
 	c.Fixed(m.SessionID[:])
 	wire.Uint(c, &m.Dealers)
+}
+
+// UnusedCombination lets a runner check a member's shares of the dealings of DisputeUpdate.UnusedHeaders. It needs no
+// signature, because it only spares its sender an audit.
+type UnusedCombination struct {
+	SessionID protocol.SessionID
+	Claim     protocol.CombinationClaim
+}
+
+// Transcode implements wire.Value.
+func (m *UnusedCombination) Transcode(c *wire.Codec) {
+	c.Fixed(m.SessionID[:])
+	m.Claim.Transcode(c)
 }
 
 // JustificationSubmission carries a dealer's justification to a runner.

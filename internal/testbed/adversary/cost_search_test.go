@@ -50,7 +50,7 @@ func isSessionMessage(m message.Message) bool {
 	switch m.(type) {
 	case *message.DealResponse, *message.DisputeUpdate, *message.AcknowledgementSubmission, *message.DealingRejection,
 		*message.JustificationSubmission, *message.KeyVerificationRequest, *message.LateHeader, *message.LateHeaderSettled,
-		*message.DealingAuditRequest, *message.DealingAuditResponse:
+		*message.DealingAuditRequest, *message.DealingAuditResponse, *message.UnusedCombination:
 		return true
 	}
 	return false
@@ -93,6 +93,7 @@ func (w sessionWork) estimateTime() time.Duration {
 func drawCostParameters(random *rand.Rand) delayParameters {
 	parameters := drawDelayParameters(random)
 	parameters.lateDealingInterval = time.Duration(random.IntN(3)*random.IntN(20)) * time.Millisecond
+	parameters.timelyCount, parameters.encrypts = []int{0, 1, 5, 10}[random.IntN(4)], random.IntN(4) == 0
 	if random.IntN(3) == 0 {
 		parameters.repeatCount, parameters.repeatedAnswers = 1+random.IntN(4), repeatedAnswer(1+random.IntN(7))
 		parameters.repeatTime = time.Duration(random.IntN(200)) * time.Millisecond
@@ -104,6 +105,10 @@ func drawCostParameters(random *rand.Rand) delayParameters {
 func logCost(t *testing.T, parameters delayParameters) {
 	c, flood := startWarmCluster(t, 10), floodParameters
 	flood.rejectsHeaders = true
+	c.measureWork(flood)
+	for range 8 { // The runners score the colluders, and the dealers get their pads.
+		c.measureWork(parameters)
+	}
 	floodTime, least := time.Hour, sessionWork{processorTime: time.Hour}
 	for range 3 {
 		floodTime = min(floodTime, c.measureWork(flood).estimateTime())

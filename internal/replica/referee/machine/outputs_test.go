@@ -52,7 +52,7 @@ var messageClasses = map[string]string{
 
 	"originates at an operator or a coordinator": `AcknowledgementSubmission ActionRequest
 		CertifiedOutcomeQuery CertifiedOutcomeRequest ClosedKeyQuery ConsistencyRequest CoordinatorNotice
-		DealingRejection DealProbeResponse DealResponse EpochRegistration
+		DealingRejection UnusedCombination DealProbeResponse DealResponse EpochRegistration
 		EvidenceSubmission ExportQuery FenceResponse ForkNotice HeaderList HeadReport Heartbeat
 		BackupNotice Pong LinkAttestation LinkPage LinkPageRequest HostNotice BuildNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest

@@ -17,7 +17,7 @@ const maxDiscardedCount = 2
 func (d *dispute) addAcknowledgement(from signature.PublicKey, acknowledgement *protocol.Acknowledgement) {
 	s, member := d.session, acknowledgement.Member
 	if d.round == roundCollecting || member == 0 || member != protocol.FindIndex(s.Members, from) ||
-		acknowledgement.Accepted&^d.served != 0 {
+		acknowledgement.Accepted&^d.served != 0 || acknowledgement.Basis.Combined != 0 && !d.sentHeaders.Contains(member) {
 		return
 	}
 	state := &d.members[member-1]

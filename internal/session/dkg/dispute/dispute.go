@@ -81,6 +81,7 @@ type dispute struct {
 	// unverified holds the justifications of the next batch, the first of which arrived at batchStartTime.
 	unverified     []*protocol.JustificationCheck
 	batchStartTime time.Duration
+	check          unusedCheck
 	messageCounts  map[signature.PublicKey]int
 	timer          eventloop.DeadlineTimer
 	// timerDeadline is when timer starts an evaluation, or 0.

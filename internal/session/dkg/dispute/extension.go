@@ -18,7 +18,8 @@ const (
 	busyRetention = 3 * time.Second
 
 	// An operator's lateness score falls by 1 with each session in which it meets the ordinary timers. It rises by
-	// lateScore if it misses one, and by exclusionScore if the key omits it. From maxPunctualScore, it gets no extension.
+	// lateScore if it misses one, and by exclusionScore if the key omits it although it is punctual, which it is
+	// below maxPunctualScore.
 	lateScore        = 4
 	exclusionScore   = 40
 	maxPunctualScore = 64
@@ -115,10 +116,10 @@ func (d *dispute) settleExtension() {
 func (d *dispute) updateLatenessScores() {
 	for dealer := range d.session.GetAllIndices().All() {
 		state, change := &d.dealers[dealer-1], -1
-		switch {
-		case !(d.draft.Qualified | d.trimmed).Contains(dealer):
+		switch isOmitted := !(d.draft.Qualified | d.trimmed).Contains(dealer); {
+		case isOmitted && d.punctualDealers.Contains(dealer):
 			change = exclusionScore
-		case state.arrivalTime > d.ordinaryGraceEnd || d.members[dealer-1].answerTime > d.headerGrace.deadline ||
+		case isOmitted || state.arrivalTime > d.ordinaryGraceEnd || d.members[dealer-1].answerTime > d.headerGrace.deadline ||
 			state.answerTime > d.computeAnswerDeadline(dealer):
 			change = lateScore
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -32,22 +31,22 @@ func (d *dispute) releaseLateDealings() {
 // member's dealing precedes its acknowledgement, and no dealer qualifies before t acknowledgements. So the first batch
 // waits for those, and then holds the dealings of all members that the session cannot do without.
 //
-// Dealings that the key does not need get no batch after the proof cutoff, because the record could lack their headers.
-// A runner that saves work gives them no second batch either. The audit of unused dealings covers those.
+// Late dealings that the key does not need get no batch after the proof cutoff, because the record could lack their
+// headers. A runner that saves work gives them none at all: see unusedCheck.
 func (d *dispute) isLateBatchDue() bool {
-	isOptional := d.hasQuorum && d.held&^(d.served|d.selectLateDealers()) == 0 && !d.lacksDealers()
-	if isOptional && (d.savesWork && d.lateBatchCount > 0 || d.now > d.getProofCutoff()) {
+	unserved := d.held &^ d.served
+	if d.savesWork && d.isAwaitingQuorum() && unserved&^d.selectHabitual(unserved) == 0 {
+		return false
+	}
+	isOptional := d.hasQuorum && unserved&^d.selectLateDealers() == 0 && !d.lacksDealers()
+	if isOptional && (d.savesWork || d.now > d.getProofCutoff()) {
 		return false
 	}
 	if missing, _ := d.findMissing(); missing&^d.unresponsiveDealers == 0 {
 		return true
 	}
 	if d.savesWork && d.hasQuorum && d.lateBatchCount == 0 {
-		dueTime := d.getProofCutoff() - dkg.MinGracePeriod
-		if !isOptional {
-			dueTime = min(dueTime, d.getDealingCutoff())
-		}
-		return d.hasPassed(dueTime)
+		return d.hasPassed(min(d.getProofCutoff(), d.getDealingCutoff()))
 	}
 	if cutoff := d.getDealingCutoff(); !d.savesWork && d.held&^(d.served|d.selectArrivedAfter(cutoff)) != 0 &&
 		d.hasPassed(cutoff) {
@@ -61,7 +60,7 @@ func (d *dispute) isLateBatchDue() bool {
 func (d *dispute) lacksDealers() bool {
 	dueTime := d.getProofCutoff()
 	if d.savesWork {
-		dueTime = d.getDeadline()
+		dueTime = d.getDeadline() + d.getComplaintWindow() // Honest justifications often follow the deadline.
 	}
 	return !d.hasEnoughDealers && d.hasPassed(dueTime)
 }
@@ -76,11 +75,20 @@ func (d *dispute) selectArrivedAfter(cutoff time.Duration) (dealers protocol.Ind
 	return dealers
 }
 
-// selectLateDealers returns those whose dealings arrived after getDealingCutoff. It omits the earliest cooperative ones
+// selectHabitual returns those of dealers that are late as soon as they miss the first round. Otherwise they could cost
+// every member another round in each session.
+func (d *dispute) selectHabitual(dealers protocol.IndexSet) protocol.IndexSet {
+	if !d.savesWork || d.session.IsReshare() {
+		return 0
+	}
+	return dealers &^ d.punctualDealers
+}
+
+// selectLateDealers adds those whose dealings arrived after getDealingCutoff. It omits the earliest cooperative ones
 // while fewer than t cooperative dealers are in time. The honest dealers alone are t, so faulty ones are among those
 // only in place of an honest dealer that is later still.
 func (d *dispute) selectLateDealers() protocol.IndexSet {
-	late := d.selectArrivedAfter(d.getDealingCutoff())
+	late := d.selectArrivedAfter(d.getDealingCutoff()) | d.selectHabitual(d.arrived&^d.firstServed)
 	if late != 0 {
 		late &^= d.selectStragglers(d.session.GetAllIndices()&^d.firstServed) &^
 			d.selectArrivedAfter(d.startTime+d.getExtension())

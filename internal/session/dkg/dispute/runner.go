@@ -45,6 +45,8 @@ type Runner struct {
 	config    RunnerConfig
 	disputes  map[protocol.SessionID]*dispute
 	responses dkg.ResponseTracker
+	// checkedDisputes holds those whose unusedCheck takes answers. They may be finished.
+	checkedDisputes map[protocol.SessionID]*dispute
 	// disputedCount counts the disputes whose isDisputed is set.
 	disputedCount int
 	// signingEndTimes has the dealers that have sent an invalid justification without a signature: see signingDuration.
@@ -66,7 +68,8 @@ type Runner struct {
 // NewRunner returns a runner without sessions.
 func NewRunner(config RunnerConfig) *Runner {
 	return &Runner{config: config, disputes: make(map[protocol.SessionID]*dispute), responses: make(dkg.ResponseTracker),
-		signingEndTimes: make(map[signature.PublicKey]time.Duration), latenessScores: make(latenessScores)}
+		signingEndTimes: make(map[signature.PublicKey]time.Duration), latenessScores: make(latenessScores),
+		checkedDisputes: make(map[protocol.SessionID]*dispute)}
 }
 
 // GetStatistics returns the totals since the start of the process.
@@ -94,6 +97,10 @@ func (r *Runner) HandleMessage(from signature.PublicKey, received message.Messag
 	case *message.JustificationSubmission:
 		if d := r.admitAnswer(received.SessionID, from); d != nil {
 			d.addJustification(from, &received.Justification)
+		}
+	case *message.UnusedCombination:
+		if d := r.checkedDisputes[received.SessionID]; d != nil {
+			d.addUnusedCombination(from, &received.Claim)
 		}
 	case *message.EvidenceSubmission:
 		// The link to the replica keeps the order, so the evidence holds the session before any later draft is final.
@@ -246,6 +253,7 @@ func (r *Runner) sendFinalDraft(d *dispute) {
 // closeDispute makes the session's draft final.
 func (r *Runner) closeDispute(d *dispute) {
 	d.isClosing, d.timerDeadline = true, 0
+	d.startUnusedCheck()
 	d.timer.RestartTimer(r.config.Loop, resultRetention, func() { r.abortDispute(d, message.AbortTooFewDealers) })
 	r.sendFinalDraft(d)
 }

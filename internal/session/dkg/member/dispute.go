@@ -36,6 +36,7 @@ func (m *Member) handleDisputeUpdate(s *session, runner signature.PublicKey, upd
 	if rejected := m.answerDealings(s, runner, update); rejected != 0 {
 		m.config.Sender.Send(runner, &message.DealingRejection{SessionID: s.SessionID, Dealers: rejected})
 	}
+	m.answerUnusedHeaders(s, runner, update.UnusedHeaders)
 	if dealer, _ := s.FindRoles(m.config.SigningKey); dealer == 0 || m.replayFilter.isClosed(s.Descriptor) {
 		return
 	}
@@ -164,6 +165,18 @@ func (m *Member) answerDealings(
 		m.config.Sender.Send(update.Verifier, answer)
 	}
 	return rejected
+}
+
+// answerUnusedHeaders remembers headers like those that the member acknowledges.
+func (m *Member) answerUnusedHeaders(s *session, runner signature.PublicKey, headers []protocol.Header) {
+	if s.receiver == nil || len(headers) == 0 {
+		return
+	}
+	var state acceptance
+	if m.acceptHeaders(s, &state, headers); state.combination != nil {
+		m.storeHeaders(s)
+		m.config.Sender.Send(runner, &message.UnusedCombination{SessionID: s.SessionID, Claim: state.combination.GetClaim()})
+	}
 }
 
 // checkDealing reports whether a dealing is acceptable. If not, it reports any offense that the dealing proves.
