@@ -129,3 +129,32 @@ func TestRunnerLimitsTheSessionsThatWaitInVain(t *testing.T) {
 		}
 	}
 }
+
+// Members 6 and 7 answer in time, but accept no dealing.
+func TestBusyRunnerStopsAskingHabitualRecipientsForJustifications(t *testing.T) {
+	const recipients, punctualCount = 0b1100000, 16
+	h := newSaturatedHarness(t)
+	for number := range punctualCount + 1 {
+		s := h.cluster.NewSession(group.Ed25519)
+		var asked protocol.IndexSet
+		h.filter = func(e *envelope) {
+			member := protocol.FindIndex(s.Members, e.To)
+			if update, isUpdate := e.Message.(*message.DisputeUpdate); isUpdate && recipients&(1<<(member-1)) != 0 {
+				changed := *update
+				changed.Held, e.Message = 0, &changed
+				if update.Recipients != 0 {
+					asked.Add(member)
+				}
+			}
+		}
+		if number < punctualCount {
+			h.startSession(s)
+			h.loop.Advance(time.Second)
+		} else {
+			h.requireKey(s, allSeven&^recipients)
+		}
+		if isAsked := asked != 0; number == 0 && !isAsked || number == punctualCount && isAsked {
+			t.Fatalf("session %d asks the recipients %v, expected both at first and none later", number, asked.ListIndices())
+		}
+	}
+}

@@ -106,9 +106,10 @@ func logCost(t *testing.T, parameters delayParameters) {
 	c, flood := startWarmCluster(t, 10), floodParameters
 	flood.rejectsHeaders = true
 	c.measureWork(flood)
-	for range 8 { // The runners score the colluders, and the dealers get their pads.
-		c.measureWork(parameters)
+	for range 12 { // No runner then counts the colluders as punctual, as after a few seconds of any costly strategy.
+		c.measureWork(delayParameters{forgeryDelay: withheld, answerDelay: withheld, acceptanceTime: withheld})
 	}
+	c.measureWork(parameters) // The dealers order their pads.
 	floodTime, least := time.Hour, sessionWork{processorTime: time.Hour}
 	for range 3 {
 		floodTime = min(floodTime, c.measureWork(flood).estimateTime())

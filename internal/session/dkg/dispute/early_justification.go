@@ -21,6 +21,9 @@ func (d *dispute) requestEarlyJustifications(dealers protocol.IndexSet) {
 	for dealer := range (dealers &^ d.ejectedDealers).All() {
 		state := &d.dealers[dealer-1]
 		recipients := state.rejectedBy & d.findUnserved(state)
+		if d.members[dealer-1].rejected != 0 && d.selectHabitual(dealers).Contains(dealer) {
+			continue // See selectUnasked.
+		}
 		if state.stage < stageRequested && state.early.recipients == 0 && recipients.Count() == d.session.GetFaultLimit() &&
 			recipients != 0 && (d.recipients == 0 || d.recipients == recipients) {
 			state.early.recipients, d.recipients = recipients, recipients

@@ -120,7 +120,7 @@ func (d *dispute) updateLatenessScores() {
 		case isOmitted && d.punctualDealers.Contains(dealer):
 			change = exclusionScore
 		case isOmitted || state.arrivalTime > d.ordinaryGraceEnd || d.members[dealer-1].answerTime > d.headerGrace.deadline ||
-			state.answerTime > d.computeAnswerDeadline(dealer):
+			state.answerTime > d.computeAnswerDeadline(dealer) || state.recipients.Contains(dealer):
 			change = lateScore
 		}
 		d.runner.latenessScores.addScore(d.session.GetDealer(dealer).SigningKey, change)

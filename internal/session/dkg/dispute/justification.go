@@ -65,6 +65,23 @@ func (d *dispute) requestJustifications(dealers protocol.IndexSet) {
 	}
 }
 
+// selectUnasked returns those of dealers whose justifications a runner that saves work does not request, unless the key
+// lacks dealers. They are recipients themselves, and not punctual. Their verifiable encryptions could otherwise cost
+// more than all honest dealers' justifications.
+func (d *dispute) selectUnasked(dealers protocol.IndexSet) protocol.IndexSet {
+	dealers = d.selectHabitual(dealers)
+	if dealers == 0 || d.lacksDealers() {
+		return 0
+	}
+	dealers &= d.recipients | d.collectUnserved(d.firstServed&^d.ejectedDealers)
+	for dealer := range dealers.All() {
+		if state := &d.dealers[dealer-1]; state.stage >= stageRequested || d.findUnserved(state) == 0 {
+			dealers.Remove(dealer)
+		}
+	}
+	return dealers
+}
+
 // exceedsRecipientLimit reports whether a dealer that has justified for earlier refuses to do so for recipients.
 func (d *dispute) exceedsRecipientLimit(earlier, recipients protocol.IndexSet) bool {
 	return (earlier | recipients).Count() > d.session.GetFaultLimit()

@@ -75,8 +75,8 @@ func (d *dispute) selectArrivedAfter(cutoff time.Duration) (dealers protocol.Ind
 	return dealers
 }
 
-// selectHabitual returns those of dealers that are late as soon as they miss the first round. Otherwise they could cost
-// every member another round in each session.
+// selectHabitual returns those of dealers that are not punctual, if the runner saves work. They are late as soon as
+// they miss the first round, and could otherwise cost every member another round in each session.
 func (d *dispute) selectHabitual(dealers protocol.IndexSet) protocol.IndexSet {
 	if !d.savesWork || d.session.IsReshare() {
 		return 0

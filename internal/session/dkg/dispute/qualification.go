@@ -27,6 +27,7 @@ func (d *dispute) qualifyDealers() (result qualification) {
 	s, candidates := d.session, d.served&^d.ejectedDealers
 	if !s.IsReshare() {
 		candidates &= d.acknowledged
+		candidates &^= d.selectUnasked(candidates)
 	}
 	d.lateDealers = d.selectLateDealers()
 	d.updateProofDeadline(candidates)
