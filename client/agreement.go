@@ -21,6 +21,8 @@ const (
 	confirmationTimeout = 5 * time.Second
 	// agreementGracePeriod is how long a round waits for a higher sequence after two endpoints agree.
 	agreementGracePeriod = 100 * time.Millisecond
+	// remainingCallDelay is how long a round that prefers two followers waits for them.
+	remainingCallDelay = 100 * time.Millisecond
 	// spareLinkDelay precedes each probe by which a round looks for a further replica.
 	spareLinkDelay = minProbeDelay + stallMargin
 )
@@ -78,6 +80,21 @@ type endpointRound[T any] struct {
 	reached, respondents sync.Map
 	resultCount          atomic.Int32
 	hasConnectionError   atomic.Bool
+	// firstLinks, if set, are called at once, and the others when remainingStart is closed.
+	firstLinks     []*replicaLink
+	remainingStart <-chan struct{}
+}
+
+// preferTwoFollowers delays the calls of the other replicas by remainingCallDelay, or until callRemaining.
+func (r *endpointRound[T]) preferTwoFollowers(ctx context.Context, c *Client) (callRemaining func()) {
+	ctx, callRemaining = context.WithTimeout(ctx, remainingCallDelay)
+	first, preferred := chooseFollower(c.replicas), choosePreferred(c.replicas)
+	if second := c.replicas.findNextLink(first, func(link *replicaLink) bool {
+		return link.index != preferred && link.isUsable()
+	}); second != nil && !c.replicas.hasSharedAddresses() {
+		r.firstLinks, r.remainingStart = []*replicaLink{c.replicas.links[first], second}, ctx.Done()
+	}
+	return callRemaining
 }
 
 // callEndpoints calls read for every endpoint at once. The channel receives at most one result or final refusal from
@@ -100,7 +117,14 @@ func (r *endpointRound[T]) startCalls(ctx context.Context, c *Client) <-chan end
 	var endpointCalls, spareCalls sync.WaitGroup
 	for index, link := range c.replicas.links {
 		if index < c.GetEndpointCount() {
-			endpointCalls.Go(func() { responses <- r.callLink(ctx, link) })
+			endpointCalls.Go(func() {
+				if r.firstLinks != nil && !slices.Contains(r.firstLinks, link) {
+					if <-r.remainingStart; ctx.Err() != nil {
+						return
+					}
+				}
+				responses <- r.callLink(ctx, link)
+			})
 			continue
 		}
 		spareCalls.Go(func() {

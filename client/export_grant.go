@@ -172,7 +172,7 @@ func (c *Client) canPinLostChain(ctx context.Context, vaultID string, publicKey 
 	if !slices.ContainsFunc(chains, (*TrustedChain).wasSeenActive) {
 		return false
 	}
-	key, err := c.GetKey(ctx, vaultID)
+	key, err := c.getKeyFromOneReplica(ctx, vaultID)
 	if err != nil {
 		return !errors.Is(err, ErrInactiveChain)
 	}

@@ -50,6 +50,13 @@ func (s *scriptedService) GetKey(context.Context, *keyforgev1.GetKeyRequest) (*k
 	return &keyforgev1.GetKeyResponse{Certificate: s.popCertificate(), Ledger: s.proof}, nil
 }
 
+// GetKeys confirms the generation that each lookup names.
+func (*scriptedService) GetKeys(
+	_ context.Context, request *keyforgev1.GetKeysRequest,
+) (*keyforgev1.GetKeysResponse, error) {
+	return &keyforgev1.GetKeysResponse{Results: slices.Repeat([]*keyforgev1.KeyResult{{}}, len(request.GetLookups()))}, nil
+}
+
 func (s *scriptedService) CreateKey(
 	context.Context, *keyforgev1.CreateKeyRequest,
 ) (*keyforgev1.CreateKeyResponse, error) {

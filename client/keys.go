@@ -52,12 +52,37 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 }
 
 // GetKey returns the vault's key with its current committee, or ErrNotFound. The read is linearizable.
-// ErrNotFound needs two replicas, if there are two endpoints. Concurrent calls share requests.
+// ErrNotFound needs two replicas, if there are two endpoints. So does the generation, if two accept a connection.
+// Concurrent calls share requests.
 func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
+	if c.GetEndpointCount() == 1 {
+		return c.getKeyFromOneReplica(ctx, vaultID)
+	}
+	var waitForIndex indexWaiter
+	if cached, isCached := c.keys.Peek(vaultID); isCached {
+		waitForIndex = c.startIndexRead(vaultID, cached.LedgerIndex)
+	}
+	key, err := c.getKeyFromOneReplica(ctx, vaultID)
+	if err != nil {
+		return nil, err
+	} else if waitForIndex == nil {
+		waitForIndex = c.startIndexRead(vaultID, key.LedgerIndex)
+	}
+	switch currentIndex, err := c.waitWhileTwoAreConnected(ctx, waitForIndex); {
+	case err != nil:
+		return nil, err
+	case currentIndex > key.LedgerIndex:
+		return c.readKey(context.WithValue(ctx, agreedIndexKey{}, currentIndex), vaultID, choosePreferred)
+	}
+	return key, nil
+}
+
+// getKeyFromOneReplica is GetKey, except that a compromised replica can return an earlier generation.
+func (c *Client) getKeyFromOneReplica(ctx context.Context, vaultID string) (*Key, error) {
 	return c.getKeyFrom(ctx, vaultID, choosePreferred)
 }
 
-// getKeyFrom is GetKey, whose direct requests go to the replica that choose returns.
+// getKeyFrom is getKeyFromOneReplica, whose direct requests go to the replica that choose returns.
 func (c *Client) getKeyFrom(ctx context.Context, vaultID string, choose replicaChooser) (key *Key, _ error) {
 	err := c.confirmMissingVault(ctx, vaultID, func(ctx context.Context) (err error) {
 		key, err = c.readKey(ctx, vaultID, choose)
@@ -69,7 +94,7 @@ func (c *Client) getKeyFrom(ctx context.Context, vaultID string, choose replicaC
 func (c *Client) readKey(ctx context.Context, vaultID string, choose replicaChooser) (*Key, error) {
 	isDirect := c.readCount.Add(1) <= maxDirectCallCount
 	defer c.readCount.Add(-1)
-	if !isDirect && ctx.Value(existingVaultKey{}) == nil {
+	if !isDirect && getAgreedIndex(ctx) == 0 {
 		// A request of its own moves to another replica after an invalid key, and shares no other vault's error.
 		key, err := c.readKeyInBatch(ctx, vaultID)
 		if !errors.Is(err, ErrVerification) && !errors.Is(err, errBatchIncomplete) && !isInternalError(err) {
@@ -140,7 +165,8 @@ func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.Chec
 }
 
 // ListKeys iterates over the tenant's keys in byte order of their vault IDs, starting after afterVaultID,
-// which may be empty. It includes every key that was issued before the call. An error ends the iteration.
+// which may be empty. It includes every key that was issued before the call. Two replicas must confirm each page, if
+// there are two endpoints, so that one cannot hide a key or a reshare. An error ends the iteration.
 func (c *Client) ListKeys(ctx context.Context, afterVaultID string) iter.Seq2[*Key, error] {
 	return func(yield func(*Key, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -186,6 +212,26 @@ func (c *Client) readKeyPage(
 	if len(afterVaultID) > protocol.MaxVaultIDSize || !utf8.ValidString(afterVaultID) {
 		return nil, false, newArgumentError(protocol.ValidateVaultID(afterVaultID))
 	}
+	var summaries *keySummaries
+	if c.GetEndpointCount() > 1 {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if summaries, err = repeatUntilConfirmed(ctx, c, "keys", func() *keySummaries {
+			return c.readKeySummaries(ctx, afterVaultID, *pageSize)
+		}, func() (*keySummaries, error) {
+			_, _, err := c.requestKeyPage(ctx, afterVaultID, pageSize, nil)
+			return nil, err
+		}); err != nil {
+			return nil, false, err
+		}
+	}
+	return c.requestKeyPage(ctx, afterVaultID, pageSize, summaries)
+}
+
+// requestKeyPage compares the page with summaries, unless that is nil.
+func (c *Client) requestKeyPage(
+	ctx context.Context, afterVaultID string, pageSize *uint32, summaries *keySummaries,
+) (keys []*Key, hasMore bool, err error) {
 	keys, err = invokeCertified(ctx, c, choosePreferred,
 		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ListKeysResponse, error) {
 			page, err := service.ListKeys(ctx, &keyforgev1.ListKeysRequest{AfterVaultId: afterVaultID, PageSize: *pageSize,
@@ -195,10 +241,16 @@ func (c *Client) readKeyPage(
 			}
 			return page, err
 		}, func(page *keyforgev1.ListKeysResponse, checkpoint *validity.CertifiedCheckpoint) ([]*Key, error) {
-			hasMore = page.GetHasMore()
-			return c.acceptKeyPage(ctx, afterVaultID, page, checkpoint)
+			keys, err := c.acceptKeyPage(ctx, afterVaultID, page, checkpoint)
+			if hasMore = page.GetHasMore() && len(keys) > 0; err == nil && summaries != nil {
+				err = summaries.confirmPage(keys, hasMore)
+			}
+			return keys, err
 		})
-	return keys, hasMore && len(keys) > 0, err
+	if err != nil {
+		return nil, false, err
+	}
+	return keys, hasMore, nil
 }
 
 func (c *Client) acceptKeyPage(
@@ -274,7 +326,12 @@ func (c *Client) requestKey(ctx context.Context, vaultID string, choose replicaC
 	return invokeCertified(ctx, c, choose, func(service serviceClient, pin *keyforgev1.Pin) (keyResponse, error) {
 		return call(service, request.query, pin)
 	}, func(response keyResponse, checkpoint *validity.CertifiedCheckpoint) (*Key, error) {
-		return c.acceptResult(ctx, request, response, checkpoint)
+		key, err := c.acceptResult(ctx, request, response, checkpoint)
+		if err == nil && key.LedgerIndex < getAgreedIndex(ctx) {
+			return nil, newVerificationError("two replicas have the key of vault %q at ledger index %d, and another returns "+
+				"that of %d", vaultID, getAgreedIndex(ctx), key.LedgerIndex)
+		}
+		return key, err
 	})
 }
 

@@ -5,20 +5,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
-// A key proves itself, but nothing proves that a vault has none. See journal/two-replica-reads.md.
+// A key proves itself, but nothing proves that a vault has none, or no later generation.
+// See journal/two-replica-reads.md.
 
-// existingVaultKey marks the context of a read of a vault whose key two replicas have reported.
-type existingVaultKey struct{}
+// agreedIndexKey is the context key of the ledger index at which two replicas have reported the key of a read's vault.
+type agreedIndexKey struct{}
+
+// getAgreedIndex returns 0 if ctx has no agreedIndexKey.
+func getAgreedIndex(ctx context.Context) uint64 {
+	index, _ := ctx.Value(agreedIndexKey{}).(uint64)
+	return index
+}
 
 func isNotFoundRefusal(err error) bool { return errors.Is(unwrapRefusal(err), ErrNotFound) }
 
 // checkNotFound returns err, or an ErrVerification if that denies a key which is known to exist.
 func checkNotFound(ctx context.Context, err error) error {
-	if ctx.Value(existingVaultKey{}) != nil && isNotFoundRefusal(err) {
+	if getAgreedIndex(ctx) != 0 && isNotFoundRefusal(err) {
 		return newVerificationError("two replicas have the key, and another reports: %v", unwrapRefusal(err))
 	}
 	return err
@@ -31,57 +42,125 @@ func (c *Client) confirmMissingVault(ctx context.Context, vaultID string, read f
 	if !errors.Is(err, ErrNotFound) || c.GetEndpointCount() == 1 {
 		return err
 	}
-	isMissing, confirmationErr := c.isVaultMissing(ctx, vaultID)
-	if confirmationErr != nil || isMissing {
+	index, confirmationErr := c.startIndexRead(vaultID, 0)(ctx)
+	if confirmationErr != nil || index == 0 {
 		return cmp.Or(confirmationErr, err)
 	}
-	return read(context.WithValue(ctx, existingVaultKey{}, true))
+	return read(context.WithValue(ctx, agreedIndexKey{}, index))
 }
 
-// isVaultMissing returns the answer of two replicas. Concurrent calls share their first attempt.
-func (c *Client) isVaultMissing(ctx context.Context, vaultID string) (bool, error) {
-	batch, index := c.existenceReads.addLookup(&keyforgev1.KeyLookup{VaultId: vaultID})
-	select {
-	case <-batch.done:
-		if result := batch.results[index]; result != nil {
-			return result.GetNotFound(), nil
-		}
-	case <-ctx.Done():
-		return false, fmt.Errorf("%w: no second replica confirms that vault %q has no key (%w)", ErrUnavailable, vaultID,
-			ctx.Err())
+// getCurrentIndex returns the ledger index of the generation that a response to query reports.
+func getCurrentIndex(query *keyforgev1.KeyQuery, key *keyforgev1.Key, isMissing bool) uint64 {
+	if isMissing {
+		return 0
 	}
-	// A request of its own shares no other vault's refusal.
-	isMissing, err := readAgreed(ctx, c, fmt.Sprintf("existence of vault %q", vaultID),
-		func(ctx context.Context, service serviceClient) (*bool, error) {
-			_, err := service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Pin: c.pin.newPin(c.pin.latest.Load())})
-			if isNotFoundRefusal(err) {
-				return new(true), nil
-			}
-			return new(false), err
-		}, func(a, b *bool) bool { return *a == *b })
-	return err == nil && *isMissing, err
+	return cmp.Or(key.GetLedgerIndex(), query.GetCachedLedgerIndex())
 }
 
-// readExistence asks every endpoint once. Each result of batch is nil unless two replicas agree on its NotFound, which
-// is the only field that a caller may use.
+// indexWaiter returns the ledger index of a vault's current generation on which two replicas agree, or 0 without a key.
+type indexWaiter func(context.Context) (uint64, error)
+
+// secondConnectionTimeout is how long a found key waits for a second endpoint to accept a connection.
+const secondConnectionTimeout = time.Second
+
+var errOneConnection = errors.New("only one endpoint accepts a connection")
+
+// waitWhileTwoAreConnected returns 0 instead of waiting for a replica that is down or cut off, so that a profile with
+// two endpoints still reads keys then. A replica that is up accepts connections, even if another one stalls it.
+func (c *Client) waitWhileTwoAreConnected(ctx context.Context, waitForIndex indexWaiter) (uint64, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(remainingCallDelay, func() {
+		for c.countConnectedEndpoints(ctx) > 1 {
+			if !eventloop.SleepUnlessDone(ctx, secondConnectionTimeout) {
+				return
+			}
+		}
+		cancel(errOneConnection)
+	})
+	defer timer.Stop()
+	index, err := waitForIndex(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errOneConnection) {
+		return 0, nil
+	}
+	return index, err
+}
+
+func (c *Client) countConnectedEndpoints(ctx context.Context) int32 {
+	ctx, cancel := context.WithTimeout(ctx, secondConnectionTimeout)
+	defer cancel()
+	var count atomic.Int32
+	var dials sync.WaitGroup
+	for _, link := range c.replicas.links[:c.GetEndpointCount()] {
+		dials.Go(func() {
+			if link.Connect(ctx) == nil {
+				count.Add(1)
+			}
+		})
+	}
+	dials.Wait()
+	return count.Load()
+}
+
+// startIndexRead asks the replicas, which send no key for knownIndex. Concurrent calls share their first attempt.
+func (c *Client) startIndexRead(vaultID string, knownIndex uint64) indexWaiter {
+	query := &keyforgev1.KeyQuery{CachedLedgerIndex: knownIndex}
+	batch, position := c.existenceReads.addLookup(&keyforgev1.KeyLookup{VaultId: vaultID, Query: query})
+	return func(ctx context.Context) (uint64, error) {
+		select {
+		case <-batch.done:
+			if result := batch.results[position]; result != nil {
+				return getCurrentIndex(query, result.GetKey(), result.GetNotFound()), nil
+			}
+		case <-ctx.Done():
+			return 0, fmt.Errorf("%w: no second replica confirms whether vault %q has a key, and which generation (%w)",
+				ErrUnavailable, vaultID, ctx.Err())
+		}
+		// A request of its own shares no other vault's refusal.
+		index, err := readAgreed(ctx, c, fmt.Sprintf("generation of vault %q", vaultID),
+			func(ctx context.Context, service serviceClient) (*uint64, error) {
+				response, err := service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query,
+					Pin: c.pin.newPin(c.pin.latest.Load())})
+				if isNotFoundRefusal(err) {
+					return new(uint64), nil
+				}
+				return new(getCurrentIndex(query, response.GetKey(), false)), err
+			}, func(a, b *uint64) bool { return *a == *b })
+		if err != nil {
+			return 0, err
+		}
+		return *index, nil
+	}
+}
+
+// readExistence asks each endpoint at most once. Each result of batch is nil unless two replicas agree on its
+// getCurrentIndex, which is all that a caller may use.
 func (c *Client) readExistence(ctx context.Context, batch *readBatch) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	batch.results = make([]*keyforgev1.KeyResult, len(batch.lookups))
 	request := &keyforgev1.GetKeysRequest{Lookups: batch.lookups, Pin: c.pin.newPin(c.pin.latest.Load())}
+	round := &endpointRound[keyforgev1.GetKeysResponse]{needsTwoResults: true,
+		read: func(ctx context.Context, service serviceClient) (*keyforgev1.GetKeysResponse, error) {
+			return service.GetKeys(ctx, request)
+		}}
+	callRemaining := func() {}
+	if len(batch.lookups) > maxDirectCallCount {
+		callRemaining = round.preferTwoFollowers(ctx, c)
+	}
 	var received [][]*keyforgev1.KeyResult
 	agreedCount := 0
-	for response := range callEndpointsForTwoResults(ctx, c,
-		func(ctx context.Context, service serviceClient) (*keyforgev1.GetKeysResponse, error) {
-			return service.GetKeys(ctx, request)
-		}) {
+	for response := range round.startCalls(ctx, c) {
 		results := response.result.GetResults()
 		if response.err != nil || len(results) != len(batch.lookups) {
+			callRemaining()
 			continue
 		}
 		for _, other := range received {
 			for index, result := range results {
-				if batch.results[index] == nil && result.GetNotFound() == other[index].GetNotFound() {
+				if query := batch.lookups[index].GetQuery(); batch.results[index] == nil &&
+					getCurrentIndex(query, result.GetKey(), result.GetNotFound()) ==
+						getCurrentIndex(query, other[index].GetKey(), other[index].GetNotFound()) {
 					batch.results[index] = result
 					agreedCount++
 				}
@@ -89,6 +168,8 @@ func (c *Client) readExistence(ctx context.Context, batch *readBatch) {
 		}
 		if received = append(received, results); agreedCount == len(results) {
 			return
+		} else if len(received) > 1 {
+			callRemaining()
 		}
 	}
 }

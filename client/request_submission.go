@@ -139,7 +139,7 @@ func (c *Client) getCurrentKey(ctx context.Context, vaultID string, needsChainCo
 	if needsChainCode {
 		return c.GetExtendedKey(ctx, vaultID)
 	}
-	key, err := c.GetKey(ctx, vaultID)
+	key, err := c.getKeyFromOneReplica(ctx, vaultID)
 	return &ExtendedKey{Key: key}, err
 }
 

@@ -90,7 +90,7 @@ func (c *Client) signInput(
 	defer cancel()
 	if cached, isCached := c.keys.Get(vaultID); isCached && cmp.Or(cached.Scheme, Schnorr) != input.scheme.String() {
 		// Only a fresh read justifies the refusal, since a recovery may have lost the cached key.
-		if _, err := c.GetKey(ctx, vaultID); err != nil {
+		if _, err := c.getKeyFromOneReplica(ctx, vaultID); err != nil {
 			return nil, err
 		}
 	}
@@ -192,7 +192,7 @@ func (c *Client) getAnyGeneration(ctx context.Context, vaultID string) (*Key, er
 	if key, isCached := c.keys.Get(vaultID); isCached {
 		return key, nil
 	}
-	return c.GetKey(ctx, vaultID)
+	return c.getKeyFromOneReplica(ctx, vaultID)
 }
 
 // invokeAuthorized has credential sign authorization, and passes it to invoke, whose context ends when it expires.

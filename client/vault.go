@@ -69,7 +69,7 @@ func (c *Client) CloseKey(ctx context.Context, vaultID string, publicKey []byte)
 func (c *Client) CloseKeyWithSigner(
 	ctx context.Context, vaultID string, publicKey []byte, recoveryKey crypto.Signer,
 ) (*VaultStatus, error) {
-	key, err := c.GetKey(ctx, vaultID)
+	key, err := c.getKeyFromOneReplica(ctx, vaultID)
 	if err != nil {
 		return nil, err
 	}

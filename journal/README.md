@@ -125,7 +125,7 @@ Each file records one design decision: the problem, the options with their figur
 | [confirmation-quorum](confirmation-quorum.md) | How many operators confirm a revocation, and how many a recovery waits for | [witness-writing](witness-writing.md), [restore-from-witnesses](restore-from-witnesses.md) |
 | [recovery-branches](recovery-branches.md) | How a recovery names its branch | [recovery-records](recovery-records.md) |
 | [cursors](cursors.md) | Resuming a listing across a recovery | [recovery-records](recovery-records.md) |
-| [two-replica-reads](two-replica-reads.md) | Verdicts and a missing vault need two replicas | |
+| [two-replica-reads](two-replica-reads.md) | Verdicts, listings, generations and a missing vault need two replicas | |
 | [pending-shares](pending-shares.md) | Shares that exist before the client has the key | [witness-store](witness-store.md), [stored-shares](stored-shares.md) |
 | [stored-shares](stored-shares.md) | A key is acknowledged once its shares are stored | |
 | [restore-review](restore-review.md) | Recoveries from the manual alone, and what they found | [confirmation-quorum](confirmation-quorum.md), [restore-from-witnesses](restore-from-witnesses.md) |

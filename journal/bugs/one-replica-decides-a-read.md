@@ -16,12 +16,16 @@ A record proves itself, but nothing proves an absence.
 
 Two replicas must agree on each page of verdicts, and on a missing vault in `GetKey`, `FindKey` and a key's export. See [the design](../two-replica-reads.md).
 
-**Not fixed:** one replica can still omit a key from `ListKeys`, return an older generation, and falsify `status` and `key check`. No attempt was made. The first two would double the requests of the most frequent reads, and the last two report one replica's observations.
+A later change added each page of `ListKeys`, and the generation in `GetKey`.
 
 ## Test
 
-`TestOneReplicaCannotHideAVerdict`, `TestOneReplicaCannotHideAKey` and `TestMissingVaultNeedsASecondReplica` fail without the fix. `TestKnownIssueOneReplicaOmitsAKeyFromAListing` shows the remainder.
+`TestOneReplicaCannotHideAVerdict`, `TestOneReplicaCannotHideAKey`, `TestMissingVaultNeedsASecondReplica`, `TestOneReplicaCannotOmitAKeyFromAListing` and `TestOneReplicaCannotReturnAnEarlierGeneration` fail without the fix.
 
 ## Cost
 
-These reads fail while a client with several endpoints reaches only one. A missing key takes 7.3 ms instead of 2.7.
+These reads, except that of a found key, fail while a client with several endpoints reaches only one. A missing key takes 7.3 ms instead of 2.7, and a found one about 6 ms. Concurrent reads take 2.2 times the replicas' processor time.
+
+## What remains
+
+`status` and `key check` report one replica's own observations: its links, and the proofs that it has received. Honest replicas differ in those, so no agreement can be required. No other fix was tried. A repeated create and an export return a certified generation, and do not claim that it is the latest.

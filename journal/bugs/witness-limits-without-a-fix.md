@@ -14,6 +14,8 @@ The same leader can displace old pieces with useless records. A witness cannot r
 
 Three lost machines that no witness reaches receive exactly what a referee receives during an outage of the witnesses. The manual promises exports and backups during such an outage, which is when administrators and tenants need them most. So one of the two must go, as [for reads](../read-leases.md), and any time limit would end both. An export claims only that its entries are certified, and a lost ledger that lacks a revocation has nothing from after it. The machines stop once f + 1 witnesses reach them, and now stay stopped if those lose their stores. `TestKnownIssueUnreachedLostMachinesServeExports` shows the limit.
 
+A later attempt required the read lease for exports and backups. `TestOverlappingProcessesLeaveExportsAvailableWithoutAReadLease` and `TestOnlyExportsBackupsAndTheStatusNeedNoReadLease` then failed, and it was undone: during an outage of the witnesses, no export or backup would work any more. That risks data, and the known issue shows only certified entries. A flag that overrides the refusal would leave the same decision to a person who sees the same two cases.
+
 Machines whose clocks were suspended keep the rest of their lease, because they cannot observe the time that has passed.
 
 ## The only archivist records a false backup

@@ -146,6 +146,12 @@ func (l *Link) IsConnected() bool {
 	return l.getDialAttempt(0).isConnected()
 }
 
+// Connect returns once the link has a connection, or the error of its dial.
+func (l *Link) Connect(ctx context.Context) error {
+	_, err := l.waitForConnection(ctx)
+	return err
+}
+
 // Do implements connect.HTTPClient.
 func (l *Link) Do(request *http.Request) (*http.Response, error) {
 	connection, err := l.waitForConnection(request.Context())

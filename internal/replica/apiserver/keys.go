@@ -7,6 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"connectrpc.com/connect"
+
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
@@ -250,6 +252,13 @@ func (s *server) ListKeys(
 		return nil, err
 	}
 	response := &keyforgev1.ListKeysResponse{HasMore: len(vaults) > pageSize, Ledger: proof}
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(apilink.SummaryHeader) != "" {
+		for _, vault := range page {
+			response.Keys = append(response.Keys,
+				&keyforgev1.Key{VaultId: vault.Owner.VaultID, LedgerIndex: vault.GetCurrentGeneration().IssueIndex})
+		}
+		return response, nil
+	}
 	for _, vault := range page {
 		key, certificate, err := s.presentKey(ctx, view, vault, &keyforgev1.KeyQuery{Certificate: request.GetCertificate()})
 		if err == nil {

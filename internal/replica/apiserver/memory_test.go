@@ -12,6 +12,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -22,11 +23,13 @@ import (
 )
 
 // issueGenerations gives the tenant's vault "v" a key with generationCount generations.
-func (s *service) issueGenerations(tenant string, generationCount int) {
+// issueGenerations returns the ledger before the last generation.
+func (s *service) issueGenerations(tenant string, generationCount int) (earlier *ledger.View) {
 	owner := log.Owner{Tenant: tenant, VaultID: "v"}
 	f := s.fixture
 	var shares []group.Scalar
 	for range generationCount {
+		earlier = s.cloneLedger()
 		open := protocoltest.Require(f.GetView().GetOwnedVault(owner)).PlanOpen(
 			protocol.KeyType{Curve: group.Ed25519})
 		open.ProveDraw(f.Genesis.ClusterID, f.VRFKey)
@@ -38,6 +41,7 @@ func (s *service) issueGenerations(tenant string, generationCount int) {
 		shares = session.DeriveShares(key)
 		f.CommitCommand(ledgertest.NewIssueCommand(session, key, nil))
 	}
+	return earlier
 }
 
 // startUnreadCalls repeats a call over HTTP/2 without reading a response, until the replica refuses it for its memory.

@@ -79,6 +79,13 @@ func (r *virtualReplica) GetView() *ledger.View {
 	return r.fixtureBackend.GetView()
 }
 
+func (r *virtualReplica) WaitForCertification(ctx context.Context, size uint64) (*ledger.CertifiedLog, error) {
+	if view := r.staleView.Load(); view != nil && view.Size >= size {
+		return ledgertest.CertifyView(view, record.CertificationQuorum), nil
+	}
+	return r.fixtureBackend.WaitForCertification(ctx, size)
+}
+
 func (r *virtualReplica) GetLeader() (int, bool) {
 	leader := int(r.cluster.leader.Load())
 	return leader, leader >= 0 && !r.isIsolated.Load()

@@ -11,10 +11,11 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
 // hideLaterRecords makes the leader answer every read from the present ledger.
@@ -93,17 +94,129 @@ func TestOneReplicaCannotHideAVerdict(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOneReplicaOmitsAKeyFromAListing(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.hideLaterRecords()
-		s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
-		knownissue.Bug{Name: "one-replica-decides-a-read"}.ExpectFailure(t, func() error {
-			for _, err := range s.connectClient(t, "alice", s.endpoints...).ListKeys(t.Context(), "") {
-				requireSuccess(t, err)
-				return nil
+// cloneLedger returns a view that shows no later row.
+func (s *service) cloneLedger() *ledger.View {
+	cloned := protocoltest.Require(ledger.Load(s.fixture.Store.(*kvtest.Memory).Clone(), s.fixture.Genesis))
+	cloned.SetVaultHashKey(s.keys.DeriveVaultHashKey())
+	return cloned.GetView()
+}
+
+func listGenerations(t *testing.T, c *client.Client) (generations []uint32) {
+	for key, err := range c.ListKeys(t.Context(), "") {
+		requireSuccess(t, err)
+		generations = append(generations, key.Generation)
+	}
+	return generations
+}
+
+func TestOneReplicaCannotOmitAKeyFromAListing(t *testing.T) {
+	const shownCount = 12 // The first page has 8 keys.
+	for _, hiddenID := range []string{"0", "a3", "h2", "k2", "z"} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			for index := range shownCount {
+				vaultID := string(rune('a' + index))
+				s.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
 			}
-			return errors.New("the listing lacks the issued key")
+			s.replicas[0].staleView.Store(s.cloneLedger())
+			s.issueKey(log.Owner{Tenant: "alice", VaultID: hiddenID}, hiddenID, group.Ed25519)
+			leaderCount := len(listGenerations(t, s.connectClient(t, "alice", s.endpoints[0])))
+			count := len(listGenerations(t, s.connectClient(t, "alice", s.endpoints...)))
+			if leaderCount != shownCount || count != shownCount+1 {
+				t.Errorf("if the leader hides %q, it lists %d keys and all endpoints %d", hiddenID, leaderCount, count)
+			}
 		})
+	}
+}
+
+func TestOneReplicaCannotReturnAnEarlierGeneration(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		earlier := s.issueGenerations("alice", 2)
+		requireGeneration := func(c *client.Client, expected uint32) {
+			if key, err := c.GetKey(t.Context(), "v"); err != nil || key.Generation != expected {
+				t.Errorf("the key is %v with error %v, expected generation %d", key, err, expected)
+			}
+		}
+		// connectWithCache returns a client that has read the earlier generation.
+		connectWithCache := func() *client.Client {
+			c := s.connectClient(t, "alice", s.endpoints...)
+			for _, view := range []*ledger.View{earlier, nil} {
+				for _, replica := range s.replicas {
+					replica.staleView.Store(view)
+				}
+				if view != nil {
+					requireGeneration(c, 0)
+				}
+			}
+			return c
+		}
+		cached := connectWithCache()
+		s.replicas[0].staleView.Store(earlier)
+		requireGeneration(s.connectClient(t, "alice", s.endpoints[0]), 0)
+		requireGeneration(s.connectClient(t, "alice", s.endpoints...), 1)
+		requireGeneration(cached, 1)
+		if generations := listGenerations(t, s.connectClient(t, "alice", s.endpoints...)); generations[0] != 1 {
+			t.Errorf("the listing has the generations %v, expected 1", generations)
+		}
+		for _, follower := range s.replicas[1:] { // Batches go to followers.
+			batching := connectWithCache()
+			follower.staleView.Store(earlier)
+			var readers sync.WaitGroup
+			for range 32 {
+				readers.Go(func() { requireGeneration(batching, 1) })
+			}
+			readers.Wait()
+		}
+	})
+}
+
+func TestFoundKeyWaitsForASecondReplicaOnlyIfThatAcceptsConnections(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+		c := s.connectClient(t, "alice", s.endpoints[:2]...)
+		readKey := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			return selectError(c.GetKey(ctx, "v"))
+		}
+		requireSuccess(t, readKey(time.Second))
+		s.replicas[1].isIsolated.Store(true)
+		if err := readKey(20 * time.Second); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("the error beside a connected replica without a leader is %v, expected ErrUnavailable", err)
+		}
+		requireSuccess(t, s.replicas[1].Close())
+		requireSuccess(t, readKey(200*time.Millisecond))
+	})
+}
+
+func TestListingsAndReadsContinueWithTwoReplicasWhileKeysAreCreated(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.setConditions(nettest.Conditions{Delay: 20 * time.Millisecond})
+		s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
+		c := s.connectClient(t, "alice", s.endpoints...)
+		for index := range 4 {
+			issuedCount := len(listGenerations(t, c))
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				for number := range 10 { // Each vault precedes the earlier ones.
+					vaultID := fmt.Sprint(99 - 10*index - number)
+					s.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+					time.Sleep(15 * time.Millisecond)
+				}
+			})
+			for range 16 {
+				calls.Go(func() {
+					if _, err := c.GetKey(t.Context(), "v"); err != nil {
+						t.Errorf("the read with %d stopped replicas: %v", index, err)
+					}
+				})
+			}
+			if count := len(listGenerations(t, c)); issuedCount != 10*index+1 || count < issuedCount {
+				t.Errorf("with %d stopped replicas, the listings have %d and then %d keys", index, issuedCount, count)
+			}
+			if calls.Wait(); index < 3 {
+				requireSuccess(t, s.replicas[index+1].Close())
+			}
+		}
 	})
 }
 
