@@ -1,6 +1,6 @@
 # Dealings that never reach their victim
 
-> **Superseded in part** by [workers](workers.md): no coordinator holds dealings. Also by [a fix](bugs/received-cheat-is-lost.md): other replicas get copies, and an absent member's queue does not overflow.
+> **Superseded in part** by [workers](workers.md): no coordinator holds dealings. Also by [a fix](bugs/received-cheat-is-lost.md): other replicas get copies, and a full queue still takes the dealings of the next 30 s.
 
 An invalid share is evidence only in its victim's hands, together with the signed body or a receipt. What follows depends on who has held the body.
 

@@ -23,7 +23,7 @@ The cheater stays in the pool. No key or signature is wrong. Each case repeats i
 ## Fix
 
 1. If a member has not responded for 2 s, its dealings go to the next two connected replicas, which audit them too. Copying every dealing would triple what liars can cost. A first version copied whatever was unchecked after 2 s, and a test with a burst of 520 dealings showed that members which merely waited for their turn then caused copies of all. A copy hides no later dealing, because a compromised replica could mark the victim as done.
-2. A full queue still takes the dealings of every session that closed before it had been full for 30 s. The draw skips an absent member within seconds, so that member loses none, even if the dealer has saved up thousands. A share of the queue per dealer was rejected, because the dealer fills its own. Keeping the newest was too, because it then cheats first.
+2. A full queue still takes the dealings of every session that closed before it had been full for 30 s. The draw skips an absent member within seconds, so that member loses none of a new key, even if the dealer has saved up thousands. A share of the queue per dealer was rejected, because the dealer fills its own. Keeping the newest was too, because it then cheats first.
 3. The coordinator also sends the evidence to 11 other holders, of which two are honest, and to all if the verdict is late. A holder waits 3 s, so that it normally verifies nothing. It takes only evidence against an operator, because a coordinator can convict keys of its own without end. Holders now store such evidence, and also what they find themselves in an ECDSA attempt.
 4. Members store those headers in a ring of 16,384 rows, with the lazy sync. A sync per audit would let liars cause ten per key at every member.
 
@@ -42,6 +42,6 @@ By counting, and not measured:
 
 ## What remains
 
-A member that stays in the draw, and checks fewer dealings than arrive, is not shown all. Dealers can cause that by exceeding the rate of the audits, or a worker's budgets. No design avoids it with bounded resources: only its recipient can tell an invalid share from a valid one, so among more dealings than can be sent or stored, any dropped one may be the cheat. A random linear combination would detect the cheat, but only the signed body convicts. Such a dealing is in no key, and has the effect of silence.
+A member that stays in the draw, and checks fewer dealings than arrive, is not shown all. Nor is an absent one that reshares keep: each leaves up to ten honest dealings unused. We had overlooked that case, until a script's check of the dropped dealings failed. In its run on real processes, four keys kept a killed operator, and two replicas had cut its queue after about 20 reshares of each. Dealers can also cause it by exceeding the rate of the audits, or a worker's budgets. No design avoids it with bounded resources: only its recipient can tell an invalid share from a valid one, so among more dealings than can be sent or stored, any dropped one may be the cheat. A random linear combination would detect the cheat, but only the signed body convicts. Such a dealing is in no key, and has the effect of silence. `TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession` shows the limit. A larger queue would only move it.
 
 A dealing has one holder until it is copied, which takes 2 s after its session has closed.

@@ -18,8 +18,8 @@ import (
 
 const (
 	// Once maxQueueLength dealings have waited for one member for overflowPeriod, it is not shown those of later
-	// sessions. The draw skips an absent member much sooner, so only one that stays without responding loses any. That
-	// one then causes no further writes, and displaces nothing of another member.
+	// sessions. The draw skips an absent member much sooner, so it loses only those of later reshares that keep it. A
+	// member that never responds then causes no further writes, and displaces nothing of another member.
 	maxQueueLength = 512
 	overflowPeriod = 30 * time.Second
 	// A request delays the replica's next one by requestInterval, plus dealingInterval per dealing: 5 MB a second.

@@ -11,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var errCheaterRemains = errors.New("the dealer of an invalid share is not ejected 30 s after its victim has returned")
@@ -55,8 +56,9 @@ func TestUnusedDealingOutlastsTheLossOfOneReplica(t *testing.T) {
 }
 
 // cheatAfterLateDealings lets operator 0 send validCount valid dealings, and then one with an invalid share for
-// operator 1. All reach one follower after their sessions, while operator 1 receives no audit.
-func cheatAfterLateDealings(c *refereetest.Cluster, validCount int) error {
+// operator 1. All reach one follower after their sessions, while operator 1 receives no audit. The invalid
+// one follows after pause.
+func cheatAfterLateDealings(c *refereetest.Cluster, validCount int, pause time.Duration) error {
 	const dealingDelay = 5 * time.Second
 	cheater, victim := c.Genesis.Operators[0], c.Genesis.Operators[1]
 	c.Intercept = func(m *refereetest.Message) {
@@ -69,7 +71,7 @@ func cheatAfterLateDealings(c *refereetest.Cluster, validCount int) error {
 		c.StartCreate(c.Leader, fmt.Sprint(index))
 		c.Loop.Advance(50 * time.Millisecond)
 	}
-	c.Loop.Advance(2 * dealingDelay)
+	c.Loop.Advance(2*dealingDelay + pause)
 	c.RequireEqual("the stored dealings", c.GetMetric(c.Followers[0], "referee_unused_dealings_total"), validCount)
 
 	c.Sent = nil
@@ -99,10 +101,17 @@ func TestValidDealingsDoNotDisplaceTheAuditOfAnInvalidOne(t *testing.T) {
 	const queueLength = 512
 	t.Run("control", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		c.RequireSuccess(cheatAfterLateDealings(c, queueLength-1))
+		c.RequireSuccess(cheatAfterLateDealings(c, queueLength-1, 0))
 	})
 	t.Run("full queue", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		c.RequireSuccess(cheatAfterLateDealings(c, queueLength))
+		c.RequireSuccess(cheatAfterLateDealings(c, queueLength, 0))
+	})
+}
+
+func TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	knownissue.Bug{Name: "full-audit-queue-hides-a-cheat"}.ExpectFailure(t, func() error {
+		return cheatAfterLateDealings(c, 512, time.Minute)
 	})
 }
