@@ -1,7 +1,6 @@
 package witness_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startAssigningFixture returns a cluster whose leader assigns its segments. Ten witnesses give W = 6 and k = 2.
@@ -197,7 +195,7 @@ func TestFollowerSignsNoAssignmentBeforeTheCheckAfterItsStart(t *testing.T) {
 }
 
 // One follower's worker sends each certificate shortly before the assignment's timeout.
-func TestKnownIssueSlowWorkerKeepsItsAssignments(t *testing.T) {
+func TestSlowWorkerLosesItsAssignments(t *testing.T) {
 	const delay = 500 * time.Millisecond
 	f, workers := startAssigningFixture(t)
 	slowWorker := workers[slices.Index(f.Replicas, f.Followers[0])]
@@ -212,10 +210,25 @@ func TestKnownIssueSlowWorkerKeepsItsAssignments(t *testing.T) {
 			slowCount++
 		}
 	}
-	knownissue.Bug{Name: "slow-worker-keeps-its-assignments"}.ExpectFailure(t, func() error {
-		if slowCount > 4 {
-			return fmt.Errorf("%d of 40 certifications took %v, expected at most 4", slowCount, delay)
+	if slowCount == 0 || slowCount > 4 {
+		t.Fatalf("%d of 40 certifications took %v, expected 1 to 4", slowCount, delay)
+	}
+	f.RequireEqual("the number of proposals", len(refereetest.ListSent[*message.SegmentProposal](f.Cluster)), 0)
+}
+
+// A proposal makes every follower encode and send the entries again, which an overloaded cluster cannot afford.
+func TestAssignmentsContinueWhileAllFollowersBecomeSlow(t *testing.T) {
+	f, _ := startAssigningFixture(t)
+	var delay time.Duration
+	f.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.SegmentCertificate](m) {
+			m.Delay += delay
 		}
-		return nil
-	})
+	}
+	for delay = 20 * time.Millisecond; delay <= 900*time.Millisecond; delay += 20 * time.Millisecond {
+		if duration := f.measureCertification(); duration < delay {
+			t.Fatalf("the certification took %v, expected at least %v", duration, delay)
+		}
+	}
+	f.RequireEqual("the number of proposals", len(refereetest.ListSent[*message.SegmentProposal](f.Cluster)), 0)
 }

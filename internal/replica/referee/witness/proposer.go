@@ -65,6 +65,9 @@ func (w *writer) proposeSegment() {
 	if p == nil || !w.isReadable() || commonSize == 0 {
 		return
 	}
+	if len(p.segments) > 0 && p.segments[0].header.End.Size <= commonSize {
+		w.measureAssignment(p.segments[0])
+	}
 	p.segments = slices.DeleteFunc(p.segments, func(s *pendingSegment) bool { return s.header.End.Size <= commonSize })
 	if p.nextIndex == 0 {
 		p.nextIndex = w.witnessed.Size

@@ -73,6 +73,8 @@ type pendingSegment struct {
 	// startTime is when this replica had computed the header.
 	startTime time.Duration
 
+	// assignees is set on the leader, if it has assigned the entries.
+	assignees       []int
 	assignmentTimer eventloop.DeadlineTimer
 	// The remaining fields are set on a follower that has recomputed the header.
 	encoded     *segment.Encoded
