@@ -26,7 +26,7 @@ These are arguments. No attempt was built.
 5. This one [is fixed](approved-request-is-recorded-twice.md).
 6. The coordinator could have completed the request before the revocation and kept the result, and nobody can tell the two cases apart.
 7. It follows from additive child keys and a digest that does not cover the public key. BIP 32 and the chains' signature rules fix both.
-8. This one can be fixed, by encrypting by default. That changes what a restore needs, and was not attempted.
+8. This one can be fixed by encrypting by default, which was weighed and not built. `referee verify-backup` would then need a replica's key file or running replicas, so the released commands for checking a backup would fail. The files are readable only by their owner, and a bucket is always encrypted.
 
 ## Test
 
