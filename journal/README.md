@@ -43,8 +43,13 @@ Each file records one design decision: the problem, the options with their figur
 | [affine-batches](affine-batches.md) | Affine sums of public secp256k1 points, and a faster table scan | [public-field](public-field.md) |
 | [public-field](public-field.md) | Our own field arithmetic for public secp256k1 points | [one-field](one-field.md) |
 | [one-field](one-field.md) | That field in constant time, for secrets too; its bounds and tests | |
-| [combination-test](combination-test.md) | Short secret weights for the members' combinations, signatures and Lagrange sums, with their soundness | |
+| [combination-test](combination-test.md) | Short secret weights for the members' combinations, signatures and Lagrange sums, with their soundness | [sparse-weights](sparse-weights.md) |
 | [cpu-per-operation](cpu-per-operation.md) | The profile and the roofline of a key, a reshare and a signature, and what remains | |
+| [flood-arithmetic](flood-arithmetic.md) | The cryptography of a flooded key by role, build settings, and what remains | |
+| [field-scheduling](field-scheduling.md) | The secp256k1 field against the compiler's scheduler; sums, doublings and the table scan | |
+| [edwards-field](edwards-field.md) | Ed25519 points on circl's field, and our own VRF equations | |
+| [sparse-weights](sparse-weights.md) | Random weights with few digits, and why they are distinct | |
+| [plain-scalars](plain-scalars.md) | Scalars without Montgomery form; their bounds and tests | |
 | [summed-proofs](summed-proofs.md) | One proof for the sum of the justifications, prototyped and rejected | |
 | [signed-pads](signed-pads.md) | One-time pads in place of verifiable encryption, their supply, and the worst cost | |
 | [vector-arithmetic](vector-arithmetic.md) | Vector arithmetic, built and removed | |

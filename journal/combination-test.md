@@ -1,5 +1,7 @@
 # Testing the members' combinations
 
+> **Superseded in part** by [sparse-weights](sparse-weights.md): the sets from which the secret weights are drawn.
+
 ## Problem
 
 Each member signs P(i), its pads under 128-bit weights w(d) that are hashed from the headers. The runner and the verifier each computed all P(i) from the dealings: 651 products of 128 bits, twice. That was 15% of an honest key's CPU time, and 9% under a flood.

@@ -110,7 +110,8 @@ func (e *fieldElement) halveElement(a *fieldElement) *fieldElement {
 // highest limb cannot overflow.
 //
 // The compiler would start with all 16 products and spill them. It does not move a load before a store, so each store
-// to low, including those that are overwritten, keeps the next two products behind the preceding additions.
+// to low, including those that are overwritten, keeps the next two products behind the preceding additions. See
+// journal/field-scheduling.md.
 func (e *fieldElement) multiplyElements(a, b *fieldElement) *fieldElement {
 	var low [4]uint64
 	h0, t0 := bits.Mul64(a[0], b[0])
