@@ -100,7 +100,7 @@ The intervals cost latency: from 150 sessions a second, a key takes 110 to 120 m
 
 | not built | gain on the leader (computed) | why not |
 |---|---|---|
-| Raft leaves the record out for the two followers that have signed it | 28 KB per key, about 5% of its CPU time | A follower must rebuild an entry before Raft may see it, and needs a fallback when it cannot. |
+| Raft leaves the record out for the two followers that have signed it ([since built](record-copies.md)) | 28 KB per key, about 5% of its CPU time | A follower must rebuild an entry before Raft may see it, and needs a fallback when it cannot. |
 | Half-aggregated signatures | About 6% | Evidence needs the single signatures |
 | Tags of 8 bytes for pads | Fewer bytes per record | Too short to be secure |
 | Our own verification of the draw's proof | About 4% | More curve arithmetic to maintain |
