@@ -186,6 +186,7 @@ Each file records one design decision: the problem, the options with their figur
 | [reads](reads.md) | Linearizable reads | |
 | [operator-storage](operator-storage.md) | The header log, and commits that never wait for the disk | |
 | [light-operators](light-operators.md) | The profile and the roofline of an operator | |
+| [operator-overhead](operator-overhead.md) | The runtime's monitor thread, huge pages, and the adversary's own cost | |
 | [light-leader](light-leader.md) | The profile and the roofline of a replica whose workers run the sessions | |
 | [replica-profile](replica-profile.md) | A two-core replica on a fleet: packets, and batching the API's writes | |
 | [replica-traffic](replica-traffic.md) | Batching by the rate of sessions, and what workers send in their replica's place | |
