@@ -9,3 +9,43 @@ On one machine, all roles share the cores and the links are loopback, so it cann
 3. Do its history and shares stay correct when the leader, a worker and a failure domain fail at saturation, also after a repair?
 
 The target is stated for the fleet of [docs/scaling.md](../docs/scaling.md#with-workers), so the runs use its 157 machines. Fewer workers or pool machines would be the limit themselves.
+
+## Method
+
+Every run had a new cluster, `accusation-flood` in every committee, 70% secp256k1 and 1,024 outstanding creates, unless it says otherwise. The rate is that of seconds 12 to 36. Rows with one letter had the same machines. The machines differ so much that only such rows are comparable.
+
+## The receipts, and the first changes
+
+| machines | build | keys a second | CPU ms per key on the five replicas | note |
+|---|---|---|---|---|
+| A | dbe2ef61 | 638 | 1.34 to 1.62 | A follower received 1,930 to 2,070 packets a second |
+| A | 69e17184, with 2,048 outstanding | 636 | 1.33 to 1.66 | It received 2,380 to 2,730 |
+| A | 69e17184, with its data on a loop device | 457 | 1.76 to 1.93 | Not comparable with the others |
+| B | dbe2ef61 | 456 | 1.74 to 2.34 | One follower lost 34 to 49% to other guests in all four runs, and two replicas had slow processors |
+| B | f088d801 | 491 | 1.30 to 2.17 | The earlier controller held the limit at 230 to 310 |
+| B | The same with a first version of the goodput controller | 516 | 1.47 to 2.06, with a later phase at 70% | The limit needed 30 s to reach 350 |
+| B | The same with a fixed limit of 900, and 2,048 outstanding | 645 | 1.25 to 1.73 | Replicas were 5 to 19% idle |
+
+- **The receipts added a fifth to a replica's packets,** two a second from each operator. Operators now send them to a worker of each replica, which passes them on every 15 ms. In `bench-replicas`, a replica gets 54 such messages a second. We did not measure that change alone on the fleet.
+- **They also held each request for up to 500 ms,** so a closed loop needed more outstanding requests. The interval before a batch with a new key is now at most 200 ms.
+- **A high limit made the witnesses' assignments time out,** and their [fallback doubled the followers' traffic](bugs/slow-worker-keeps-its-assignments.md).
+- `bench-replicas` had been broken since the receipts, at 15 MB per key and 49 keys a second. Its operators discard their outcomes, so each query made them ask again. Nothing runs it in CI.
+
+### Where the receipts go
+
+| option | result |
+|---|---|
+| Only to the leader, which tells the others | A compromised leader could then skip the wait for every client |
+| Signed, with the operator's next poll, and forwarded by the follower that it polls | No packet of its own, but 1,500 verifications a second on each replica (computed), and a second path for an idle cluster |
+| **To a worker of each replica** | Chosen. A replica already trusts its workers, and queries the members if one fails |
+
+### The interval
+
+These runs of the flood had 22 cores of a shared machine, one each.
+
+| interval, ms | 500 | 250 | 125 |
+|---|---|---|---|
+| Closed loop of 256: keys a second; CPU ms per key | 183; 98 | 148; 119 | 120; 135 |
+| Working off a backlog: the same | 161; 108 | | 166; 110 |
+
+The rows contradict each other. In the first, 4 to 6 cores were idle, so we blamed the earlier controller's [low limit](cpu-per-operation.md#the-slow-runs-of-worst-cost), and did not confirm that. In the profiles of the second, only the share store's syncs grew clearly, from 2.8 to 3.9% of the operators' time. We chose 200 ms by those.
