@@ -132,3 +132,38 @@ func TestUnitRowsHandleEqualAndOppositePoints(t *testing.T) {
 		}
 	})
 }
+
+// This uses the sizes of the product. A position or a digit is missed with a probability below 2^-100.
+func TestWeightsUseEveryPositionAndDigit(t *testing.T) {
+	type indexedDigit struct{ index, value int }
+	for _, set := range []sparseWeights{rowWeights[Ed25519], termWeights[Ed25519], termWeights[Secp256k1]} {
+		digits := make(map[indexedDigit]bool)
+		for _, integer := range set.drawIntegers(2000) {
+			index := 0
+			for _, digit := range enumerateNAFDigits(&integer, plainNAFWidth) {
+				digits[indexedDigit{index, int(digit)}] = true
+				index++
+			}
+		}
+		if expected := 2*set.digitCount - 1; len(digits) != expected {
+			t.Errorf("%+v has %d pairs of index and digit, expected %d", set, len(digits), expected)
+		}
+	}
+	set, digits, positions := rowWeights[Secp256k1], make(map[indexedDigit]bool), make(map[int]bool)
+	for _, weight := range set.drawUnitWeights(2000) {
+		for index, digit := range weight {
+			if digit.position >= set.length || index > 0 && digit.position < weight[index-1].position+2 {
+				t.Fatalf("%+v has adjacent positions, or one from %d on", weight, set.length)
+			}
+			value := digit.exponent + 1
+			if digit.isNegative {
+				value = -value
+			}
+			digits[indexedDigit{index, value}], positions[digit.position] = true, true
+		}
+	}
+	if expected := 2 * unitExponentCount * set.digitCount; len(digits) != expected || len(positions) != set.length {
+		t.Errorf("%+v has %d pairs of index and digit at %d positions, expected %d at %d", set, len(digits), len(positions),
+			expected, set.length)
+	}
+}

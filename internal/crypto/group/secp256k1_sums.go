@@ -39,7 +39,6 @@ var secpSumPool = sync.Pool{New: func() any { return new(secpSum) }}
 func sumSecpProducts(scalars []Scalar, points []Point) Point {
 	batch, s := getAffineBatch(), secpSumPool.Get().(*secpSum)
 	defer affineBatchPool.Put(batch)
-	defer secpSumPool.Put(s)
 	s.listTerms(batch, scalars, normalizePoints(points))
 	s.sumPositions(batch)
 	var total jacobianPoint
@@ -52,6 +51,7 @@ func sumSecpProducts(scalars []Scalar, points []Point) Point {
 			s.terms[position] = s.terms[position][:0]
 		}
 	}
+	secpSumPool.Put(s) // This is not deferred, because s keeps its terms after a panic.
 	return total.convertToPoint()
 }
 

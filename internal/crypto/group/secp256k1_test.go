@@ -129,3 +129,24 @@ func TestAffineBatchAddsEveryPairOfSmallMultiples(t *testing.T) {
 		}
 	}
 }
+
+// The API server recovers from a handler's panic, and all goroutines share secpSumPool.
+func TestSecpSumIsCorrectAfterARecoveredPanic(t *testing.T) {
+	g := Secp256k1Group
+	scalars := DrawWeights(g, minAffinePointCount)
+	points := MultiplyBaseEach(g, scalars)
+	expected := sumLibraryProducts(scalars, points)
+	for range 20 { // A sync.Pool may drop its element.
+		func() {
+			defer func() {
+				if recovered := recover(); recovered != (mixedGroupsError{Ed25519, Secp256k1}) {
+					t.Errorf("the sum panicked with %v, expected a mixedGroupsError", recovered)
+				}
+			}()
+			g.MultiplyMany(slices.Concat(scalars[1:], NewScalars(Ed25519Group, 1)), points)
+		}()
+		if !isLibraryPoint(g.MultiplyMany(scalars, points), expected) {
+			t.Fatal("the sum after the panic differs from the library's")
+		}
+	}
+}
