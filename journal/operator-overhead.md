@@ -104,7 +104,7 @@ We have not measured a host whose memory is fragmented, where each such fault fi
 
 So about half of the gain is the testbed's. Two earlier rounds, during which the disk filled, had 66 and 131 keys a second, 119 and 149, and 202 and 221.
 
-In the last run, the operators made as many context switches as without the slack. We did not find out why. Frequent timer interrupts from any other program would end the delayed polls early.
+In the last run, no operator had the slack, because [the meter returned the load since the boot](bugs/other-load-counts-since-boot.md), which had just fallen below 60%. So that run shows the other changes alone, and the slack is most of the product's gain.
 
 ## What stands in the way
 

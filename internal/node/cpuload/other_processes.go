@@ -7,6 +7,7 @@ type OtherProcessMeter struct{ previous reading }
 // previous call. It returns Unknown from the first call, and without procfs.
 func (m *OtherProcessMeter) MeasureLoad() int {
 	before := m.previous
+	m.previous = reading{}
 	m.previous.readProcessorTimes()
 	return computeOtherProcessPercent(&before, &m.previous)
 }
