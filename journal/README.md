@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their figur
 | [serial-timers](serial-timers.md) | Which timers faulty members can add up, and a new pool's latency | |
 | [late-members](late-members.md) | A session's work beside late members, redraws and hedges | |
 | [extended-waits](extended-waits.md) | Waiting for honest members on saturated processors | |
+| [liars-work](liars-work.md) | The work that faulty members cause under load, and the search for the worst | |
 | [two-verifiers](two-verifiers.md) | Two replicas verify each key | [workers](workers.md) |
 | [refused-proposals](refused-proposals.md) | Evidence for a refused proposal | [workers](workers.md) |
 | [endorsement-basis](endorsement-basis.md) | Replicas check every share of a unanimous key | [workers](workers.md) |

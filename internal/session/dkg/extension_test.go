@@ -132,7 +132,7 @@ func TestRunnerLimitsTheSessionsThatWaitInVain(t *testing.T) {
 
 // Members 6 and 7 answer in time, but accept no dealing.
 func TestBusyRunnerStopsAskingHabitualRecipientsForJustifications(t *testing.T) {
-	const recipients, punctualCount = 0b1100000, 16
+	const recipients, punctualCount = 0b1100000, 4
 	h := newSaturatedHarness(t)
 	for number := range punctualCount + 1 {
 		s := h.cluster.NewSession(group.Ed25519)

@@ -19,8 +19,9 @@ const (
 
 	// An operator's lateness score falls by 1 with each session in which it meets the ordinary timers. It rises by
 	// lateScore if it misses one, and by exclusionScore if the key omits it although it is punctual, which it is
-	// below maxPunctualScore.
+	// below maxPunctualScore. It rises by refusalScore if it answers in time, is a recipient anyway, and must justify.
 	lateScore        = 4
+	refusalScore     = 16
 	exclusionScore   = 40
 	maxPunctualScore = 64
 	maxLatenessScore = 128
@@ -116,11 +117,14 @@ func (d *dispute) settleExtension() {
 func (d *dispute) updateLatenessScores() {
 	for dealer := range d.session.GetAllIndices().All() {
 		state, change := &d.dealers[dealer-1], -1
+		isAnswerLate := d.members[dealer-1].answerTime > d.headerGrace.deadline
 		switch isOmitted := !(d.draft.Qualified | d.trimmed).Contains(dealer); {
 		case isOmitted && d.punctualDealers.Contains(dealer):
 			change = exclusionScore
-		case isOmitted || state.arrivalTime > d.ordinaryGraceEnd || d.members[dealer-1].answerTime > d.headerGrace.deadline ||
-			state.answerTime > d.computeAnswerDeadline(dealer) || state.recipients.Contains(dealer):
+		case state.recipients.Contains(dealer) && !isAnswerLate:
+			change = refusalScore
+		case isOmitted || isAnswerLate || state.arrivalTime > d.ordinaryGraceEnd ||
+			state.answerTime > d.computeAnswerDeadline(dealer):
 			change = lateScore
 		}
 		d.runner.latenessScores.addScore(d.session.GetDealer(dealer).SigningKey, change)
