@@ -37,13 +37,27 @@ The last column adds 80 µs per message and 4 ns per byte to the process's CPU t
 - **Late dealings by combination.** [We had rejected that](signed-pads.md#the-worst-cost), because the audit has a rate limit anyway. But relying on that limit drops checks. With the combination, honest members with valid shares leave the audit, so their queues stay empty for the dealings that do cheat them.
 - **Habitual lateness.** At saturation a dealing was late only after 300 to 600 ms, so nearly all of the colluders' dealings still got their batch. The score of the extended waits tells which operators miss the first round regularly. **The price:** under load, an honest operator that is always 3 to 9 times slower than most no longer deals into keys. It still gets its shares.
 
+Two wrong guesses failed `one-faulty-saturated`, whose limit is 0.2% of the honest dealers:
+
+- A large score for each omission made all 120 operators habitually late, because the one liar of each committee is any of them: 0.49% were left out. The large scores now need more than f/2 operators in the session, which gave 0.15%.
+- We served no late dealing at all under load. But those of honest dealers had usually been ready at the closing. A punctual dealer's now gets the one batch.
+
 ## The new search
 
 It adds staggered dealings, colluders that deal in time, repeated invalid and partial answers, and verifiable encryptions. The costliest of 80 strategies, at 2.5 to 2.9 times a flood including the colluders' own encryptions, dealt in time, stayed recipients, and encrypted for ten recipients. A runner under load now asks no habitual recipient to justify.
 
 Of 90 strategies after that, the median costs 1.3 times a flood, and the worst 2.2. None excluded an honest dealer. `worst-cost` has three more variants:
 
-VARIANTS
+| new variant | keys a second | CPU ms per key |
+|---|---|---|
+| Deal in time, forge, repeat invalid and partial answers, stay recipients, and encrypt | 118 | 159 |
+| Deal in time, forge, then cooperate except for one recipient, and encrypt | 102 | 173 |
+| One deals in time, so that all ten get the headers and forge | 124 | 148 |
+| All six variants | 134 | 135 |
+
+Those are single runs as above, but with only 22 to 24 s of warm-up. They include the colluders' own CPU time, and the time in which the runners learn their scores: in the first, the colluders were often still asked to encrypt. A refusal has since counted four times as much. The second left out 0.04% of the honest dealers, because in this benchmark every operator lies in some sessions, and so none gets an extension.
+
+**So the worst behavior still costs about twice a flood,** although the three earlier variants now cost about 1.4 times.
 
 ## What stands in the way
 

@@ -101,7 +101,7 @@ func TestExtensionNeedsABusyClusterAndFewerThanFStragglers(t *testing.T) {
 
 // Member 7 answers just within the extension, in every session.
 func TestOperatorThatIsAlwaysLateLosesTheExtension(t *testing.T) {
-	const extendedCount = 16
+	const extendedCount = 2
 	h := newSaturatedHarness(t)
 	for number := range extendedCount + 1 {
 		s := h.cluster.NewSession(group.Ed25519)
@@ -116,7 +116,7 @@ func TestOperatorThatIsAlwaysLateLosesTheExtension(t *testing.T) {
 
 // The sessions start together, so the silent member is still punctual in each.
 func TestRunnerLimitsTheSessionsThatWaitInVain(t *testing.T) {
-	const sessionCount, extendedCount = 40, 32
+	const sessionCount, extendedCount = 24, 16
 	h := newSaturatedHarness(t)
 	for range sessionCount {
 		s := h.cluster.NewSession(group.Ed25519)
@@ -157,4 +157,17 @@ func TestBusyRunnerStopsAskingHabitualRecipientsForJustifications(t *testing.T) 
 			t.Fatalf("session %d asks the recipients %v, expected both at first and none later", number, asked.ListIndices())
 		}
 	}
+}
+
+// Member 7 is silent in two sessions, and then slow in one.
+func TestSingleOmissionsKeepAnOperatorPunctual(t *testing.T) {
+	h := newSaturatedHarness(t)
+	for range 2 {
+		s := h.cluster.NewSession(group.Ed25519)
+		delayAnswers[message.Message](h, s, 0b1000000, withheldDelay)
+		h.requireKey(s, 0b0111111)
+	}
+	s := h.cluster.NewSession(group.Ed25519)
+	delayAnswers[*message.DealResponse](h, s, 0b1000000, stragglerDelay)
+	h.requireKey(s, allSeven)
 }

@@ -28,7 +28,7 @@ func TestBusyRunnerChecksLateDealingsByCombination(t *testing.T) {
 				switch sent := e.Message.(type) {
 				case *message.DealResponse:
 					if isSentBy(s, e, lateDealers) {
-						e.Delay = 200 * time.Millisecond
+						e.Delay = 280 * time.Millisecond
 					}
 				case *message.UnusedCombination:
 					dropFrom(s, e, test.silent)

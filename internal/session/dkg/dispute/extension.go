@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/session/dkg"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -14,22 +13,25 @@ import (
 const (
 	// extensionFactor multiplies the time that most members take to deal, which faulty ones cannot lengthen.
 	extensionFactor = 16
+	maxExtension    = time.Second
 	// busyRetention bridges the gaps in the leader's reports of a busy cluster, to which the waits themselves contribute.
 	busyRetention = 3 * time.Second
 
-	// An operator's lateness score falls by 1 with each session in which it meets the ordinary timers. It rises by
-	// lateScore if it misses one, and by exclusionScore if the key omits it although it is punctual, which it is
-	// below maxPunctualScore. It rises by refusalScore if it answers in time, is a recipient anyway, and must justify.
+	// An operator is punctual below maxPunctualScore. Its score falls by 1 with each session in which it meets the
+	// ordinary timers, and rises by lateScore otherwise. longDelayScore applies if its dealing takes half of maxExtension,
+	// as all of a slow machine's do. The others apply if more than f/2 operators do the same: refusalScore if it answers
+	// in time and must justify as a recipient, and exclusionScore if the key omits it although it is punctual.
 	lateScore        = 4
 	refusalScore     = 16
+	longDelayScore   = 32
 	exclusionScore   = 40
 	maxPunctualScore = 64
 	maxLatenessScore = 128
 
 	// Each extended session adds extensionCost to its runner's debt, until it has qualified every punctual dealer. Any
-	// session repays 1. So after a burst of 32, at most one session in 32 waits in vain.
+	// session repays 1. So after a burst of 16, at most one session in 32 waits in vain.
 	extensionCost    = 32
-	maxExtensionDebt = 32 * extensionCost
+	maxExtensionDebt = 16 * extensionCost
 )
 
 // latenessScores holds the scores above 0.
@@ -50,7 +52,7 @@ func (s latenessScores) addScore(operator signature.PublicKey, change int) {
 // getExtension takes a session that has t dealings.
 func (d *dispute) getExtension() time.Duration {
 	delay := max(d.runner.majorityDealings.GetUpperBound(), d.dealingGrace.majorityTime-d.startTime)
-	return min(extensionFactor*delay, dkg.MaxMemberWait)
+	return min(extensionFactor*delay, maxExtension)
 }
 
 // wasRecentlyBusy reports whether any of its calls has found the cluster busy within busyRetention.
@@ -115,13 +117,17 @@ func (d *dispute) settleExtension() {
 
 // updateLatenessScores takes the session of a new key whose draft is final.
 func (d *dispute) updateLatenessScores() {
+	omitted := d.session.GetAllIndices() &^ (d.draft.Qualified | d.trimmed)
+	isCollusion := 2*omitted.Count() > d.session.GetFaultLimit()
 	for dealer := range d.session.GetAllIndices().All() {
 		state, change := &d.dealers[dealer-1], -1
 		isAnswerLate := d.members[dealer-1].answerTime > d.headerGrace.deadline
-		switch isOmitted := !(d.draft.Qualified | d.trimmed).Contains(dealer); {
-		case isOmitted && d.punctualDealers.Contains(dealer):
+		switch isOmitted := omitted.Contains(dealer); {
+		case isOmitted && isCollusion && d.punctualDealers.Contains(dealer):
 			change = exclusionScore
-		case state.recipients.Contains(dealer) && !isAnswerLate:
+		case !isOmitted && state.arrivalTime > max(d.startTime+maxExtension/2, d.ordinaryGraceEnd):
+			change = longDelayScore
+		case state.recipients.Contains(dealer) && !isAnswerLate && 2*state.recipients.Count() > d.session.GetFaultLimit():
 			change = refusalScore
 		case isOmitted || isAnswerLate || state.arrivalTime > d.ordinaryGraceEnd ||
 			state.answerTime > d.computeAnswerDeadline(dealer):

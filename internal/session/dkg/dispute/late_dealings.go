@@ -32,14 +32,16 @@ func (d *dispute) releaseLateDealings() {
 // waits for those, and then holds the dealings of all members that the session cannot do without.
 //
 // Late dealings that the key does not need get no batch after the proof cutoff, because the record could lack their
-// headers. A runner that saves work gives them none at all: see unusedCheck.
+// headers. A runner that saves work gives them only the first batch, and only if one of their dealers is punctual.
+// unusedCheck covers the others.
 func (d *dispute) isLateBatchDue() bool {
 	unserved := d.held &^ d.served
-	if d.savesWork && d.isAwaitingQuorum() && unserved&^d.selectHabitual(unserved) == 0 {
+	areHabitual := unserved == d.selectHabitual(unserved)
+	if areHabitual && d.isAwaitingQuorum() {
 		return false
 	}
 	isOptional := d.hasQuorum && unserved&^d.selectLateDealers() == 0 && !d.lacksDealers()
-	if isOptional && (d.savesWork || d.now > d.getProofCutoff()) {
+	if isOptional && (areHabitual || d.savesWork && d.lateBatchCount > 0 || d.now > d.getProofCutoff()) {
 		return false
 	}
 	if missing, _ := d.findMissing(); missing&^d.unresponsiveDealers == 0 {
