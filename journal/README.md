@@ -227,4 +227,5 @@ Each file records one design decision: the problem, the options with their figur
 | [duties-review](duties-review.md) | Review of the secret weights, the overlapped timers and the workers' duties | |
 | [custody-review](custody-review.md) | Review of withdrawals, approvals and ECDSA's state rules | |
 | [ecdsa-review](ecdsa-review.md) | Review of ECDSA's base OTs, exchanges and coordinator, and of the secp256k1 field | |
+| [arithmetic-review](arithmetic-review.md) | Review of the plain scalars, the sparse weights, the Ed25519 points and the VRF | |
 | [independent-followers](independent-followers.md) | Followers that do not depend on the leader | |

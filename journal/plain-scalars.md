@@ -29,7 +29,7 @@ On secp256k1, q = 2^256 - C. On Ed25519, 16q = 2^256 + C. Both C are between 2^1
 - The compiled functions have conditional jumps only for stack growth and a loop of four rounds (amd64).
 - Welch's t between zero and random secrets, over 40,000 timings without the slowest fifth: 0.8 and 1.3 for the two groups' scalars, and between -2.1 and 1.4 for their products with the generator and with short tables. The variable-time controls gave -53 and -995.
 
-Only its author has read this code.
+A second model has [reviewed it](arithmetic-review.md).
 
 ## Result
 

@@ -23,7 +23,7 @@ The long ones are free, because the other terms of their sums need those doublin
 
 The tests check the counts, and that a small set of each kind yields exactly that many scalars, uniformly.
 
-**Secrecy.** Every weight has the same number of additions. The duration shows only about how many positions are occupied.
+**Secrecy.** Every weight has the same number of additions. The duration shows only about how many positions are occupied, and the highest of them.
 
 ## Each change
 
