@@ -20,7 +20,7 @@ A runner cannot tell a slow member from a silent one, so each option must bound 
 |---|---|
 | Longer timers for everyone | On paper. Each key with a silent member would take seconds |
 | Wait up to 16 times the majority's delay, at least 500 ms, while the cluster is busy, for operators that are rarely late | 0.29% in the first phase and 0.05% in the last, at 64 keys a second. 52 of 2,983 sessions were disputed. Nearly all exclusions fell into gaps of the leader's busy flag. The floor broke three tests that bound the latency beside faulty members |
-| **The same without the floor, and for 3 s after the cluster was busy** | No exclusion and no dispute in 3,272 keys, at 74 keys a second in the first phase. With the runner's debt, the same in 3,988 keys, at 85 |
+| **The same without the floor, and for 3 s after the cluster was busy** | No exclusion and no dispute in 3,272 keys, at 74 keys a second in the first phase. With the runner's debt, the same in 3,988 keys, at 85, and with the limits below in 4,595 keys, at 97 |
 
 The majority's delay is the right scale because faulty members cannot raise it, and because it falls as soon as waiting sessions leave processors idle. It is 2 to 5 ms in a pool with idle cores, where the extension is thus shorter than the ordinary timers.
 
@@ -32,7 +32,7 @@ The majority's delay is the right scale because faulty members cannot raise it, 
 - **A large penalty for every omission is a trap,** by reading: an operator that has lost the extension is omitted more often, and would never regain it. It applies only while the operator is punctual, and [only to many at once](liars-work.md#each-change).
 
 - **An extension of up to 3 s, for 32 sessions per runner,** stalled a closed loop of 128 for 4 s when one liar per committee appeared. It is now 1 s, for 16.
-- **A machine that turns slow** had its 25 operators waited for during 6 s, until each had been late in 16 sessions of each runner. A dealing that takes over 500 ms now counts eight times as much. That gain is not measured.
+- **A machine that turns slow** had its 25 operators waited for during 6 s, until each had been late in 16 sessions of each runner. A dealing that takes over 500 ms now counts eight times as much. That gain is not measured. Before it, `slow-machine-saturated` kept 38% of its rate on these cores, with the earlier admission, whose limit stayed low for the whole fault.
 
 ## Still possible
 

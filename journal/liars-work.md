@@ -37,10 +37,12 @@ The last column adds 80 µs per message and 4 ns per byte to the process's CPU t
 - **Late dealings by combination.** [We had rejected that](signed-pads.md#the-worst-cost), because the audit has a rate limit anyway. But relying on that limit drops checks. With the combination, honest members with valid shares leave the audit, so their queues stay empty for the dealings that do cheat them.
 - **Habitual lateness.** At saturation a dealing was late only after 300 to 600 ms, so nearly all of the colluders' dealings still got their batch. The score of the extended waits tells which operators miss the first round regularly. **The price:** under load, an honest operator that is always 3 to 9 times slower than most no longer deals into keys. It still gets its shares.
 
-Two wrong guesses failed `one-faulty-saturated`, whose limit is 0.2% of the honest dealers:
+`one-faulty-saturated` may leave out 0.2% of the honest dealers. On these shared cores, 69e17184 left out 0.51% at 126 keys a second, with a p99 of 1.9 s. Its log showed two wrong guesses of ours:
 
 - A large score for each omission made all 120 operators habitually late, because the one liar of each committee is any of them: 0.49% were left out. The large scores now need more than f/2 operators in the session, which gave 0.15%.
-- We served no late dealing at all under load. But those of honest dealers had usually been ready at the closing. A punctual dealer's now gets the one batch.
+- We served no late dealing at all under load, although an honest dealer's can be ready at the closing. A punctual dealer's now gets the one batch. That gained almost nothing: 0.14%, at 134 keys a second.
+
+The p99 of that run of 14 s was 3.9 s, twice the earlier one. Its first sessions wait for the liar until the runners' debt is spent.
 
 ## The new search
 
@@ -54,6 +56,7 @@ Of 90 strategies after that, the median costs 1.3 times a flood, and the worst 2
 | Deal in time, forge, then cooperate except for one recipient, and encrypt | 102 | 173 |
 | One deals in time, so that all ten get the headers and forge | 124 | 148 |
 | All six variants | 134 | 135 |
+| The same with the final scores, after 35 s of warm-up | 139 | 132 |
 
 Those are single runs as above, but with only 22 to 24 s of warm-up. They include the colluders' own CPU time, and the time in which the runners learn their scores: in the first, the colluders were often still asked to encrypt. A refusal has since counted four times as much. The second left out 0.04% of the honest dealers, because in this benchmark every operator lies in some sessions, and so none gets an extension.
 
