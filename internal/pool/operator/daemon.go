@@ -35,8 +35,6 @@ func RunWithMiddleware(
 	if err != nil {
 		return err
 	}
-	skipLinkTransfer := settings.SkipLinkTransfer || isInGenesis(process.Genesis, process.Keys.SigningKey.GetPublicKey())
-	process.Genesis.Operators = nil // An operator needs nothing else from the admissions, which grow with the pool.
 	storage, err := openStorage(settings, t.Logger)
 	if err != nil {
 		process.Close()
@@ -69,7 +67,7 @@ func RunWithMiddleware(
 			OnWorker:         process.UpdateWorkerLink,
 			MeasureLoad:      cpuload.NewMeter(process.Loop).MeasureLoad,
 			EnrollmentDelay:  time.Duration(settings.EnrollmentDelay),
-			SkipLinkTransfer: skipLinkTransfer,
+			SkipLinkTransfer: settings.SkipLinkTransfer,
 			RotationInterval: time.Duration(settings.EpochRotationInterval),
 			OnFailure: func(cause error) {
 				failure = fmt.Errorf("%w; the operator stopped: repair the disk and restart it; if data_directory is damaged, "+
@@ -77,6 +75,7 @@ func RunWithMiddleware(
 				stop()
 			},
 		})
+		process.Genesis.Operators = nil // The admissions grow with the pool.
 	})
 	if err != nil {
 		return fmt.Errorf("start the operator with data_directory %s: %w", settings.DataDirectory, err)

@@ -70,9 +70,8 @@ func startDaemon(t *testing.T, settings *config.Operator, middleware daemon.Midd
 	}
 }
 
-func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
-	f, directory := newFixture(t), t.TempDir()
-	keys := f.issueKeys(2)
+func writeDaemonFiles(t *testing.T, f *fixture) *config.Operator {
+	directory := t.TempDir()
 	settings := &config.Operator{
 		Node: config.Node{Genesis: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory,
 			"key.json")},
@@ -84,6 +83,34 @@ func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
+	return settings
+}
+
+// The daemon releases the genesis's admissions, which the other fixtures keep.
+func TestDaemonTakesRelayedEvidenceAgainstOperatorsOfTheGenesis(t *testing.T) {
+	f := newFixture(t)
+	middleware := &replayMiddleware{fixture: f}
+	defer startDaemon(t, writeDaemonFiles(t, f), middleware, len(f.issueKeys(1)))()
+	environment := middleware.environment
+	environment.Loop.Do(func() {
+		node := middleware.node.(*monitorTuner).Handler.(*Node)
+		if count := len(environment.Genesis.Operators); count != 0 {
+			t.Errorf("the daemon keeps %d admissions, expected none", count)
+		}
+		for _, admission := range f.cluster.Genesis.Operators {
+			if !node.isOperator(admission.SigningKey) {
+				t.Errorf("isOperator is false for %s", admission.Name)
+			}
+		}
+		if node.isOperator(f.cluster.Genesis.Referees[0].Key) {
+			t.Error("isOperator is true for a replica")
+		}
+	})
+}
+
+func TestDaemonServesStoredSharesWithoutReferee(t *testing.T) {
+	f := newFixture(t)
+	keys, settings := f.issueKeys(2), writeDaemonFiles(t, f)
 	startDaemon(t, settings, &replayMiddleware{fixture: f}, len(keys))()
 	defer startDaemon(t, settings, nil, len(keys))()
 

@@ -36,12 +36,8 @@ type linkTransfer struct {
 	limiters  [protocol.RefereeCount]*rate.Limiter
 }
 
-func isInGenesis(genesis *protocol.Genesis, signingKey signature.PublicKey) bool {
-	return slices.ContainsFunc(genesis.Operators, func(a protocol.Admission) bool { return a.SigningKey == signingKey })
-}
-
 func newLinkTransfer(n *Node) linkTransfer {
-	t := linkTransfer{node: n, isComplete: n.options.SkipLinkTransfer || isInGenesis(n.options.Genesis, n.signingKey)}
+	t := linkTransfer{node: n, isComplete: n.options.SkipLinkTransfer || slices.Contains(n.genesisOperators, n.signingKey)}
 	for replica := range t.limiters {
 		t.limiters[replica] = rate.NewLimiter(linkPagesPerSecond, maxLinkPageBurst)
 	}

@@ -35,7 +35,8 @@ import (
 
 // Options are the ports and settings of a Node.
 type Options struct {
-	Name    string
+	Name string
+	// Genesis is required. Only NewNode reads its Operators, which the caller may clear afterwards.
 	Genesis *protocol.Genesis
 	// Authority holds the authority changes that the node knows. Nil starts from Genesis.
 	Authority *protocol.AuthorityTracker
@@ -74,7 +75,7 @@ type Options struct {
 	RotationInterval time.Duration
 	// EnrollmentDelay is that of signing.Policy.
 	EnrollmentDelay time.Duration
-	// SkipLinkTransfer is that of config.Operator. A caller that clears Genesis.Operators sets it for those.
+	// SkipLinkTransfer is that of config.Operator.
 	SkipLinkTransfer bool
 }
 
@@ -84,6 +85,8 @@ type Node struct {
 	loop       eventloop.Loop
 	logger     *slog.Logger
 	signingKey signature.PublicKey
+	// genesisOperators holds the signing keys of Genesis.Operators.
+	genesisOperators []signature.PublicKey
 	// ctx cancels a running recovery.
 	ctx     context.Context
 	failure error
@@ -149,6 +152,10 @@ func NewNode(ctx context.Context, options Options) (*Node, error) {
 	n := &Node{
 		options: options, loop: options.Loop, logger: options.Logger, signingKey: options.Keys.SigningKey.GetPublicKey(),
 		ctx: ctx, otherLinks: make(map[signature.PublicKey]bool), isConnected: make(map[signature.PublicKey]bool),
+	}
+	n.genesisOperators = make([]signature.PublicKey, len(options.Genesis.Operators))
+	for index, admission := range options.Genesis.Operators {
+		n.genesisOperators[index] = admission.SigningKey
 	}
 	n.host.node, n.epochs.node, n.stream.node, n.outbox.node, n.syncer.node = n, n, n, n, n
 	n.retention.node, n.links.node, n.headers.node = n, n, n

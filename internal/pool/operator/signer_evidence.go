@@ -8,7 +8,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 )
 
@@ -17,8 +16,7 @@ const accusationPrefix = "Reports/signer/"
 
 // isOperator implements signing.SignerConfig.IsOperator.
 func (n *Node) isOperator(signingKey signature.PublicKey) bool {
-	return n.retention.hasAdmission(signingKey) || slices.ContainsFunc(n.options.Genesis.Operators,
-		func(o protocol.Admission) bool { return o.SigningKey == signingKey })
+	return n.retention.hasAdmission(signingKey) || slices.Contains(n.genesisOperators, signingKey)
 }
 
 // storeAccusation implements signing.SignerConfig.StoreAccusation.
