@@ -10,14 +10,19 @@ const (
 	// work waits for the replicas' batches, and more of it makes those cheaper.
 	idlePoolGoal, busyPoolGoal       = 1.65, 1.15
 	idlePoolPercent, busyPoolPercent = 55, BusyPercent
+	// replicaGoal replaces idlePoolGoal if the busiest role's utilization is replicaMarginPercent above the pool's.
+	replicaGoal, replicaMarginPercent = 2.0, 25
 	// The goal is at least queueFactor times the base. Below emptyQueueFactor times, nothing queues.
 	queueFactor, emptyQueueFactor = 1.35, 1.15
+	// From idlePercent to saturationPercent, it is shortQueueFactor times the base, up to idlePoolGoal: a cluster that
+	// turns busy lengthens its timers by more than queueFactor. See journal/admission-goodput.md.
+	shortQueueFactor = 1.55
 	// A sample counts as at most maxSampleFactor times the goal or the estimate, so that one outlier cannot dominate.
 	maxSampleFactor = 3
 	// From a lateness of bindingFactor times the goal, the base determines the limit.
 	bindingFactor = 0.9
 	// A base is valid for limits of at least minBaseRatio times its own load, and for baseLifetime generations. While
-	// the work keeps the cores busy, a probe can gain little, and busyBaseLifetime applies.
+	// the work fills the cores, a probe can gain little, and busyBaseLifetime applies.
 	minBaseRatio, baseLifetime, busyBaseLifetime = 1.5, 40, 160
 	// The recent lateness covers a generation divided by recentWindowDivisor.
 	recentWindowDivisor, sustainedGenerationCount = 4, 2
@@ -102,9 +107,18 @@ func (e *baseEstimator) isBusy() bool {
 }
 
 // getGoal returns the lateness at which the limit is stable.
-func (e *baseEstimator) getGoal() float64 { return max(e.getLeastGoal(), queueFactor*e.base.lateness) }
+func (e *baseEstimator) getGoal() float64 {
+	goal := max(e.getLeastGoal(), queueFactor*e.base.lateness)
+	if e.meanPercent >= idlePercent && e.meanPercent < saturationPercent {
+		goal = max(goal, min(shortQueueFactor*e.base.lateness, idlePoolGoal))
+	}
+	return goal
+}
 
 func (e *baseEstimator) getLeastGoal() float64 {
+	if e.poolPercent < idlePoolPercent && e.meanPercent >= max(idlePoolPercent, e.poolPercent+replicaMarginPercent) {
+		return replicaGoal
+	}
 	busyness := (e.poolPercent - idlePoolPercent) / (busyPoolPercent - idlePoolPercent)
 	return idlePoolGoal + (busyPoolGoal-idlePoolGoal)*min(max(busyness, 0), 1)
 }
@@ -213,10 +227,6 @@ func (e *baseEstimator) isProbeDue(capacity float64) bool {
 	// A probe cannot find more capacity in cores that the work itself fills.
 	isSaturated := isStable && e.meanPercent > saturationPercent && b.age < busyBaseLifetime &&
 		(!isBaseBinding || b.hasIdleCores)
-	lifetime := float64(baseLifetime)
-	if e.isBusy() && !isBaseBinding && b.isProbed {
-		lifetime = busyBaseLifetime
-	}
 	switch {
 	case min(lateness, e.sustained) < bindingFactor*goal:
 		return false
@@ -225,7 +235,7 @@ func (e *baseEstimator) isProbeDue(capacity float64) bool {
 	case b.lateness < changeFactor*b.initialLateness && isBaseBinding:
 		return isStable
 	default: // The limit falls first if work queues.
-		return isStable && !isSaturated && b.age >= lifetime
+		return isStable && !isSaturated && b.age >= baseLifetime
 	}
 }
 
