@@ -7,9 +7,9 @@ import (
 
 const (
 	// backgroundPercent is the pool's utilization up to which background work runs beside clients. From BusyPercent on,
-	// nodes batch their messages at the expense of latency. The busiest role may reach backgroundBusiestPercent, because
-	// a replica's fixed cost per batch takes most of its cores at a fraction of its highest rate.
-	backgroundPercent, backgroundBusiestPercent = 76, 94
+	// nodes batch their messages at the expense of latency. The busiest role may reach targetPercent, because a replica's
+	// fixed cost per batch takes most of its cores at a fraction of its highest rate.
+	backgroundPercent = 76
 	// The work also runs faster while it takes less than maxSlowdown times its shortest duration, because other programs
 	// raise the utilization without a queue.
 	maxSlowdown = 1.15
@@ -51,7 +51,7 @@ func (b *backgroundPacer) recordDuration(duration time.Duration) {
 
 func (b *backgroundPacer) recordUtilization(busiestPercent, poolPercent float64) {
 	// The square makes up for the fixed cost, beside which the utilization follows the rate only slowly.
-	busiestRatio := math.Pow(backgroundBusiestPercent/max(busiestPercent, 1), 2)
+	busiestRatio := math.Pow(targetPercent/max(busiestPercent, 1), 2)
 	ratio := min(backgroundPercent/max(poolPercent, backgroundPercent/4), busiestRatio)
 	if b.minDuration > 0 {
 		ratio = max(ratio, maxSlowdown*b.minDuration/b.duration)

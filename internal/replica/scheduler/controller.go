@@ -13,173 +13,153 @@ const (
 )
 
 const (
-	// The goal is the lateness at which the limit is stable: queueFactor times the base, but at least minGoal.
-	minGoal, queueFactor = 1.1, 1.7
-	// replicaGoal replaces minGoal while the pool has idle cores and the busiest role is replicaMarginPercent above it.
-	// Work then waits for the replicas' batches, and more of it makes those cheaper.
-	replicaGoal, replicaMarginPercent = 1.85, 20
-	// The controller keeps historyLength measurements, of which the last meanCount usually give the goodput.
-	historyLength, meanCount = 8, 4
-	// For cautionLength measurements after a queue beside idle cores, the whole history gives the goodput.
-	cautionLength = 12
-	// Two values within toleranceFactor count as equal. From changeFactor, the cluster has changed.
-	toleranceFactor, changeFactor = 1.2, 1.4
-	// Work is very late at jumpFactor times the goal.
-	jumpFactor = 2.5
-	// Below a utilization of idleCorePercent, the processors cause no queue.
-	idleCorePercent = 55
-	// The limit rises by at most maxRise at once. An unused limit has room for reserveFactor times minGoal.
-	maxRise, reserveFactor = 4, 1.5
-	// From a pool's utilization of fullPoolPercent, the limit's logarithm falls by trimRate per second.
-	fullPoolPercent, trimRate = 94, 0.25
-	// overdueGain is the logarithm of the limit's change if overdue work holds all of it.
+	// A gain is the logarithm of the limit's change during one generation: the time in which a full limit of work ends.
+	minGain, maxGain = -1.0, 1.5
+	// overdueGain applies to the share of the limit that overdue work holds in a congested cluster.
 	overdueGain = -0.5
+	// Larger gains oscillate: any in a busy cluster, and negative ones at a bottleneck that only some of the work visits.
+	busyGainFactor, hiddenGainFactor = 0.5, 0.25
+	// targetPercent is the CPU utilization that the controller aims at while nothing queues.
+	targetPercent = 94
+
+	// A rise is a gain per target duration, which is the time that a queue needs to show. The allowed rise is
+	// headroomRiseFactor times the gain that would reach targetPercent, within minRise and maxRise.
+	headroomRiseFactor, minRise, maxRise = 0.7, 0.2, 1.0
+	// Work that is faster than minRiseLateness raises the limit as if it took that long.
+	minRiseLateness = 0.75
+	// Above safeLoadFactor times the load at which a hidden bottleneck last queued, the allowed rise starts at
+	// minCautiousRise, and grows by cautiousRiseStep per target duration without a queue.
+	safeLoadFactor, minCautiousRise, cautiousRiseStep = 0.75, 0.02, 0.005
+	// Each permit in a queue that other work overtakes takes queuePenalty more, up to maxPenaltyFraction of the capacity.
+	queuePenalty, maxPenaltyFraction = 3, 0.5
+	// Late work lowers the limit to the load at which it would have met the goal, within these factors of its own.
+	minLoadFactor, maxLoadFactor = 0.35, 0.7
 )
 
-// controller sets the limit to the measured goodput times the goal. By Little's law, that raises the limit while work
-// is faster than the goal, and bounds the queue at any bottleneck, whether or not a report shows it. See
-// journal/admission-goodput.md.
-type controller struct {
-	// limit is the controller's result. While probeLimit is not zero, that applies instead.
-	limit, probeLimit float64
-	// capacityFactor is the weight that one unit of the limit allows.
-	capacityFactor float64
-	// utilizationPercent is that of the cluster's busiest role, and poolPercent a mean of that of the median operator.
-	utilizationPercent int
-	poolPercent        float64
-	// history holds the last measurements. estimate is the mean of those that describe the present.
-	history  []measurement
-	estimate measurement
-	base     base
-	// cautionCount is the number of remaining measurements of cautionLength.
-	cautionCount int
-	// hasForeignLoad is set if the pool was full even at the lowest limit, and has been busy since.
-	hasForeignLoad bool
+// sample describes completed work.
+type sample struct {
+	// weight is that of the work. startLoad and endLoad are those of all work that ran at those times, itself included.
+	weight, startLoad, endLoad float64
+	startTime, endTime         time.Duration
+	// lateness is its duration, divided by its target.
+	lateness float64
+	// phase is that of the baseEstimator at startTime.
+	phase int
+	// isLimitInUse is set if enough work runs for its lateness to say anything about the limit.
+	isLimitInUse bool
+	// hasBacklog is set if other work waits for the limit.
+	hasBacklog bool
 }
 
-// getActiveLimit returns the limit that applies now.
-func (c *controller) getActiveLimit() float64 {
-	if c.probeLimit > 0 {
-		return c.probeLimit
-	}
-	return c.limit
+// controller adjusts the limit until the lateness is at the goal. On a saturated cluster, latency is proportional to
+// concurrency (Little's law). So that keeps the bottleneck busy and its queue short, whether or not a report shows it.
+// See journal/admission-controller.md.
+type controller struct {
+	baseEstimator
+	limit float64
+	// capacityFactor is the weight that one unit of the limit allows.
+	capacityFactor float64
+	// safeLimit is zero until some work has queued while other work has not.
+	safeLimit float64
+	// punctualTime is the number of target durations since it last did.
+	punctualTime float64
 }
 
 // getCapacity returns the weight that may run now.
-func (c *controller) getCapacity() float64 { return c.getActiveLimit() * c.capacityFactor }
+func (c *controller) getCapacity() float64 { return c.limit * c.capacityFactor * c.getProbeFactor() }
 
-func (c *controller) getGoal() float64 { return max(c.getLeastGoal(), queueFactor*c.base.lateness) }
-
-func (c *controller) getLeastGoal() float64 {
-	pool, busiest := c.estimate.poolPercent, c.estimate.utilizationPercent
-	if pool < idleCorePercent && busiest >= max(idleCorePercent, pool+replicaMarginPercent) {
-		return replicaGoal
+func (c *controller) addSample(s sample) {
+	if c.detectJump(s) {
+		c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
+		c.safeLimit = 0
 	}
-	return minGoal
-}
-
-// getExpectedLateness returns that of the work that starts now.
-func (c *controller) getExpectedLateness() float64 {
-	if c.probeLimit > 0 {
-		return c.base.lateness
-	}
-	return min(c.estimate.lateness, c.getGoal())
-}
-
-func (c *controller) setLimit(limit float64) { c.limit = min(max(limit, MinLimit), MaxLimit) }
-
-// getHistory returns up to count of the last measurements.
-func (c *controller) getHistory(count int) []measurement {
-	return c.history[max(len(c.history)-count, 0):]
-}
-
-// finding is what the last two measurements show. One alone may show a pause of all nodes, or the front of a wave.
-type finding struct {
-	// lower and upper bound their lateness.
-	lower, upper float64
-	// isLate is set if both exceed the goal, and isAtBase if neither shows a queue.
-	isLate, isAtBase bool
-	// isJump and isUnloaded are the reasons for which the last one has become the base.
-	isJump, isUnloaded bool
-}
-
-func (c *controller) addMeasurement(m measurement) {
-	if c.probeLimit > 0 {
-		c.finishProbe(m)
+	if s.startTime < c.base.jumpTime {
 		return
 	}
-	c.history = append(c.getHistory(historyLength-1), m)
-	previous := c.getHistory(2)[0]
-	f := finding{lower: min(previous.lateness, m.lateness, toleranceFactor*m.finalLateness),
-		upper: max(previous.lateness, m.lateness)}
-	f.isLate = f.lower > toleranceFactor*c.getGoal()
-	c.updateBase(m, &f)
-	if !f.isLate && m.lateness > changeFactor*c.getGoal() && m.lateness > changeFactor*f.lower {
-		c.history[len(c.history)-1].seconds = minLateness // A pause must not lower later means either.
-		return
-	}
-	c.updateEstimate(m, &f)
-	c.adjustLimit(m, f)
-}
-
-func (c *controller) updateEstimate(m measurement, f *finding) {
-	// A machine that few committees contain collects the excess in its queue, which takes seconds to show.
-	if c.cautionCount--; f.isJump || f.isUnloaded {
-		c.cautionCount = 0
-	} else if m.isBinding && m.hasIdleCores() && m.lateness > c.getGoal() {
-		c.cautionCount = cautionLength
-	}
-	switch f.isAtBase = f.isAtBase && c.cautionCount <= 0; {
-	case f.isAtBase || f.isLate && m.lateness > jumpFactor*c.getGoal():
-		c.estimate = m.deriveThroughput()
-	case f.isLate:
-		c.estimate = computeMean(selectLastLoad(c.getHistory(2)))
-	case c.cautionCount > 0:
-		c.estimate = computeMean(c.history)
-	default:
-		c.estimate = computeMean(selectLastLoad(c.getHistory(meanCount)))
-	}
-}
-
-func (c *controller) adjustLimit(m measurement, f finding) {
-	goodput, goal := c.estimate.getGoodput(), c.getGoal()
-	limit := goodput * goal
+	capacity := c.getCapacity()
+	lateness := c.recordSample(s, capacity)
 	switch {
-	case f.isJump:
-		c.setLimit(max(c.limit, jumpFactor*m.load))
-	case f.isUnloaded && !m.isBinding:
-		c.setLimit(max(c.limit, limit, goodput*reserveFactor*minGoal))
-	case f.isAtBase && m.hasIdleCores() && (len(c.history) > 1 || m.lateness < minGoal): // The first reports are old.
-		c.setLimit(max(c.limit, limit, m.load*min(fullPoolPercent/m.utilizationPercent, maxRise)))
-	case f.lower > goal && m.isBinding && !c.getHistory(meanCount)[0].isBinding:
-		// The limit has just sufficed, so the delay may pass, as that of a first exchange of pads does.
-	case toleranceFactor*f.lower > minGoal && (f.isLate || m.lateness < toleranceFactor*goal) && c.isProbeDue():
-		c.probeLimit = max(m.load, c.getHistory(2)[0].load, MinLimit) / probeDivisor
-	case f.isLate || m.isBinding && c.estimate.lateness > goal:
-		c.setLimit(max(limit, m.load/probeDivisor))
+	case c.probe != nil:
+		if factor := c.advanceProbe(s, capacity); factor < 1 {
+			c.setLimit(c.limit * factor)
+			c.base.load = c.getCapacity()
+		}
+	case !s.isLimitInUse && !c.isRateBeyondLimit(s, capacity) || s.phase != c.phase || c.getProbeFactor() < 1:
+	case !c.renewBase(s, capacity):
+		c.adjustLimit(s, lateness, s.weight/capacity)
+	}
+}
+
+// isRateBeyondLimit reports whether the current rate would fill capacity if the work took as long as the goal. The
+// cluster sustains that rate, so a limit up to there is safe, and a sudden delay then finds room.
+func (c *controller) isRateBeyondLimit(s sample, capacity float64) bool {
+	otherLoad := min(s.startLoad, s.endLoad) - s.weight
+	return c.recent.isSettled() && otherLoad*c.getLeastGoal() > capacity*c.sustained
+}
+
+// adjustLimit takes the part of the limit that s had.
+func (c *controller) adjustLimit(s sample, lateness, share float64) {
+	goal, startLimit := c.getGoal(), s.startLoad/c.capacityFactor
+	headroomGain := math.Log(targetPercent / max(c.getPercent(), 1))
+	c.punctualTime += share * lateness
+	if c.recent.isOvertaking(s.lateness, goal) && s.hasBacklog {
+		if c.punctualTime > 1 || c.safeLimit == 0 {
+			c.safeLimit = safeLoadFactor * startLimit
+		}
+		c.punctualTime = 0
+	}
+	rise := min(max(headroomRiseFactor*headroomGain, minRise), maxRise)
+	if c.safeLimit > 0 && c.limit > c.safeLimit {
+		rise = min(rise, minCautiousRise+cautiousRiseStep*c.punctualTime)
+	}
+	gain := min(max(c.computeGain(s, lateness, headroomGain), minGain), maxGain, rise*max(lateness, minRiseLateness))
+	lowestLimit := min(c.limit, startLimit*min(max(goal/lateness, minLoadFactor), maxLoadFactor))
+	c.setLimit(max(c.limit*math.Exp(share*gain), lowestLimit))
+}
+
+// isQueueing reports whether work is late for longer than a pause of all nodes explains, or while s has overtaken it.
+// Rises are bounded, so the limit would fall ever further if each pause lowered it.
+func (c *controller) isQueueing(s sample, lateness float64) bool {
+	goal := c.getGoal()
+	return lateness > goal && (c.sustained > goal || c.recent.isOvertaking(s.lateness, goal))
+}
+
+func (c *controller) computeGain(s sample, lateness, headroomGain float64) float64 {
+	gain := max(math.Log(c.getGoal()/max(lateness, c.sustained)), 0)
+	if c.isQueueing(s, lateness) {
+		gain = math.Log(c.getGoal() / lateness)
+	}
+	if !s.hasBacklog && lateness > c.getLeastGoal() { // A limit that nothing waits for explains no lateness.
+		gain = min(gain, 0)
+	}
+	switch percent := c.getPercent(); {
+	case c.base.hasIdleCores && percent > targetPercent: // The work fills the cores, so it needs no queue.
+		saturation := (percent - targetPercent) / (100 - targetPercent)
+		return busyGainFactor * min(gain, math.Log(c.getLeastGoal()/lateness)*saturation)
+	case percent >= BusyPercent:
+		return busyGainFactor * gain
+	case gain < 0:
+		return hiddenGainFactor * gain
+	case s.hasBacklog && c.isAtBase(lateness):
+		return max(gain, headroomGain)
 	default:
-		c.setLimit(max(c.limit, min(limit, max(goodput*c.getLeastGoal(), m.load*c.computeMaxRise()))))
+		return gain
 	}
 }
 
-// computeMaxRise slows the rise of the limit as the pool fills.
-func (c *controller) computeMaxRise() float64 {
-	if c.hasForeignLoad {
-		return maxRise
+// computeQueuePenalty returns the capacity that must stay unused. A machine that few committees contain collects all
+// excess sessions in its queue, faster than the limit can fall.
+func (c *controller) computeQueuePenalty() int {
+	if c.recent.completed.first > c.getGoal() || c.recent.queuedCount < minQueueLength {
+		return 0
 	}
-	return max(math.Pow(fullPoolPercent/max(c.poolPercent, c.estimate.poolPercent, 1), 2), 1)
-}
-
-// trimLimit removes the queue of a pool without idle cores, which needs none. interval is that of its calls.
-func (c *controller) trimLimit(interval time.Duration) {
-	c.hasForeignLoad = c.hasForeignLoad && c.poolPercent >= BusyPercent
-	if c.poolPercent >= fullPoolPercent && !c.hasForeignLoad && c.probeLimit == 0 {
-		c.setLimit(max(c.limit*math.Exp(-trimRate*interval.Seconds()), min(c.limit, c.estimate.getGoodput()*minGoal)))
-	}
+	return min(queuePenalty*c.recent.queuedCount, int(maxPenaltyFraction*c.getCapacity()))
 }
 
 // penalizeOverdueWork takes the weight of work that a congested cluster has not completed in time. It may end by a
 // timeout, which gives no sample.
 func (c *controller) penalizeOverdueWork(weight float64) {
-	c.setLimit(c.limit * math.Exp(overdueGain*weight/(c.limit*c.capacityFactor)))
+	c.setLimit(c.limit * math.Exp(overdueGain*weight/c.getCapacity()))
 }
+
+func (c *controller) setLimit(limit float64) { c.limit = min(max(limit, MinLimit), MaxLimit) }

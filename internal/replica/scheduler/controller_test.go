@@ -291,22 +291,19 @@ func TestKnownIssueOnsetOfSlowMembersBuildsABacklog(t *testing.T) {
 }
 
 // The delays are those of a fleet whose keys took 620 ms at a limit of 230, and 950 ms at 500.
-func TestKnownIssueNoisyFleetStaysBelowItsPeakRate(t *testing.T) {
+func TestNoisyFleetWithBusyReplicasNearsItsPeakRate(t *testing.T) {
 	const duration = 30 * time.Second
 	w := newWorkload(220, job{sessionCost, 20 * time.Millisecond, 280 * time.Millisecond})
 	w.delayPerRequest, w.fixedPercent, w.pauseRate = 1200*time.Microsecond, 80, 0.3
-	knownissue.Bug{Name: "noisy-fleet-stays-below-its-peak-rate"}.ExpectFailure(t, func() error {
-		m := newModel(0)
-		m.runWorkload(w, 20*time.Second)
-		if rate := float64(len(m.runWorkload(w, duration).durations["large"])) / duration.Seconds(); rate < 500 {
-			return fmt.Errorf("the rate is %.0f a second at a limit of %d, expected at least 500", rate, m.GetLimit())
-		}
-		return nil
-	})
+	m := newModel(0)
+	m.runWorkload(w, 20*time.Second)
+	if rate := float64(len(m.runWorkload(w, duration).durations["large"])) / duration.Seconds(); rate < 500 {
+		t.Errorf("the rate is %.0f a second at a limit of %d, expected at least 500", rate, m.GetLimit())
+	}
 }
 
 // The delays are those of worst-cost on one machine, where a key took 450 ms at a limit of 28, and 650 ms at 80. The
-// utilization was about 80% at both. The least goal is near those timers, and the base is from before.
+// utilization was about 80% at both. A busy pool's least goal of 460 ms is near those timers.
 func TestWorstCostDoesNotKeepTheLimitLow(t *testing.T) {
 	const duration, minRate = 27 * time.Second, 110
 	measureRate := func(poolPercent int) float64 {

@@ -12,15 +12,10 @@ const (
 	roundTripCount = 6
 	// localDuration is that of typical work on a busy local network.
 	localDuration = 300 * time.Millisecond
-	// Work is overdue at overdueFactor times its target or the usual duration, or at refusalFactor times if it is refusable.
+	// Work is overdue at overdueFactor times its target or the base's goal, or at refusalFactor times if it is refusable.
 	overdueFactor, refusalFactor = 8, 2
-	// A full limit of work starts evenly during pacingFactor times its expected duration, or during the part of
-	// that beyond its target.
-	pacingFactor = 0.65
 	// maxPacingLead is the time for which paced work may start at once. It covers two calls of HandleTick.
 	maxPacingLead = 100 * time.Millisecond
-	// A limit that changes by stepFactor is measured once earlier work holds at most maxEarlierFraction of the capacity.
-	stepFactor, maxEarlierFraction = 1.15, 0.4
 	// maxOverdraftFactor bounds, relative to its share of the limit, the work of a class whose flows are below theirs.
 	maxOverdraftFactor = 2
 )
@@ -59,22 +54,13 @@ type Limiter struct {
 	// deferStep runs a function after the caller's step.
 	deferStep  func(func())
 	controller controller
-	meter      meter
-	// stepTime and stepLoad are those of the limit's last step. While isSettling is set, the meter waits for the work
-	// from before it to end.
-	stepTime, tickTime time.Duration
-	stepLoad           int
-	isSettling         bool
-	// lastLateness and lastDuration are those of the last measurement, and recentLateness that of the last few samples.
-	lastLateness, recentLateness float64
-	lastDuration                 time.Duration
-	background                   backgroundPacer
-	total                        usage
-	classes                      map[Cost]*classUsage
-	queue                        queue
+	background backgroundPacer
+	total      usage
+	classes    map[Cost]*classUsage
+	queue      queue
 	// running holds each *Permit in stateRunning.
 	running list.List
-	// nextStartTime spaces the starts of work, which would otherwise move in waves.
+	// nextStartTime spaces the starts of work that takes longer than its target, which would otherwise move in waves.
 	nextStartTime                             time.Duration
 	isCongested, isDispatchPending, isStopped bool
 }
@@ -112,6 +98,10 @@ type Permit struct {
 	priority  Priority
 	start     func()
 	startTime time.Duration
+	// startLoad is the weight of all started work at startTime.
+	startLoad int
+	// startPhase is the controller's phase at startTime.
+	startPhase int
 	// element is the permit's position in its flow's queue, or in Limiter.running.
 	element *list.Element
 }
@@ -131,18 +121,18 @@ func (l *Limiter) Stop() { l.isStopped = true }
 // GetLimit returns the limit in sessions on a local network.
 func (l *Limiter) GetLimit() int { return int(l.controller.limit) }
 
-// Condition describes the limiter's inputs, in percent. The lateness is relative to the work's target.
+// Condition describes the limiter's inputs, in percent. The lateness and its goal are relative to the work's target.
 type Condition struct{ UtilizationPercent, LatenessPercent, GoalPercent int }
 
 // GetCondition returns the values that explain the limit's changes.
 func (l *Limiter) GetCondition() Condition {
 	c := &l.controller
-	return Condition{c.utilizationPercent, int(100 * l.lastLateness), int(100 * c.getGoal())}
+	return Condition{c.utilizationPercent, int(100 * c.recent.getLateness()), int(100 * c.getGoal())}
 }
 
 // RecordUtilization must be called with each measurement of the utilization of the cluster's busiest resource.
 func (l *Limiter) RecordUtilization(percent int) {
-	l.controller.utilizationPercent = percent
+	l.controller.recordUtilization(percent)
 	l.isCongested = IsSaturated(percent, l.isCongested)
 }
 
@@ -240,17 +230,18 @@ func (l *Limiter) scheduleDispatch() {
 }
 
 func (l *Limiter) dispatchWork() {
-	for capacity := l.computeCapacity(); !l.isStopped; {
+	for capacity := l.computeCapacity() - l.controller.computeQueuePenalty(); !l.isStopped; {
 		p := l.queue.pop(func(p *Permit) bool { return l.canRun(p, capacity) })
 		if p == nil {
 			break
 		}
 		p.setState(stateRunning)
-		p.startTime, p.element = l.loop.Now(), l.running.PushBack(p)
-		pacedLateness := l.computePacedLateness()
+		p.startTime, p.startLoad, p.element = l.loop.Now(), l.total.weight, l.running.PushBack(p)
+		p.startPhase = l.controller.phase
+		excessLateness := max(min(l.controller.base.lateness, l.controller.recent.completed.first)-1, 0)
 		// The intervals of starts that canRun exempts from pacing must not accumulate.
 		l.nextStartTime = min(max(l.nextStartTime, p.startTime), p.startTime+maxPacingLead) +
-			time.Duration(pacedLateness*float64(p.computeTarget(l.computeTransitTime()))*float64(p.Cost.Weight)/float64(capacity))
+			time.Duration(excessLateness*float64(p.Cost.Target)*float64(p.Cost.Weight)/float64(capacity))
 		if p.IsBackground {
 			l.background.recordStart(p.Cost.Weight, p.startTime)
 		}
@@ -259,77 +250,38 @@ func (l *Limiter) dispatchWork() {
 	l.isDispatchPending = false
 }
 
-// computePacedLateness returns the lateness during which a full limit of work starts, or 0 once an outage has ended.
-func (l *Limiter) computePacedLateness() float64 {
-	expected := l.controller.getExpectedLateness()
-	if expected > overdueFactor*l.recentLateness {
-		return 0
-	}
-	lateness := min(expected, toleranceFactor*l.recentLateness)
-	return max(pacingFactor*lateness, lateness-1)
-}
-
-// getUsualLateness returns at least 1. It falls within a few samples once an outage has ended.
-func (l *Limiter) getUsualLateness() float64 { return max(min(l.lastLateness, l.recentLateness), 1) }
-
-// HandleTick must be called periodically. It finds the overdue work, adjusts the limit, and starts the work whose
-// CanStart has changed.
+// HandleTick must be called periodically. It finds the late work, and starts that whose CanStart has changed.
 func (l *Limiter) HandleTick() {
-	transitTime, scale := l.computeTransitTime(), l.getUsualLateness()
-	var load, earlierLoad int
+	c := &l.controller
+	transitTime, goal := l.computeTransitTime(), c.getGoal()
+	scale := max(1, queueFactor*c.base.lateness)
+	var late latenessMoments
+	var queuedCount int
+	var punctualCount, earlierWeight float64
 	for element := l.running.Front(); element != nil; {
 		p := element.Value.(*Permit)
 		element = element.Next()
-		lateness := p.computeLateness(transitTime)
-		if lateness >= overdueFactor*scale || p.IsRefusable && lateness >= refusalFactor*scale {
+		if p.startPhase != c.phase && !p.IsRefusable {
+			earlierWeight += float64(p.Cost.Weight)
+		}
+		switch lateness := p.computeLateness(transitTime); {
+		case lateness >= overdueFactor*scale || p.IsRefusable && lateness >= refusalFactor*scale:
 			p.markOverdue()
-			continue
-		}
-		if load += p.Cost.Weight; p.startTime < l.stepTime {
-			earlierLoad += p.Cost.Weight
+		case lateness <= goal || p.IsRefusable:
+			punctualCount++
+		default:
+			if lateness > queuedFactor*goal {
+				queuedCount++
+			}
+			late.first, late.second = late.first+lateness, late.second+lateness*lateness
 		}
 	}
-	if l.isCongested {
-		load += l.total.overdueWeight
-	}
-	now := l.loop.Now()
-	l.controller.trimLimit(now - l.tickTime)
-	l.tickTime = now
-	if l.isSettling || !l.HasWork() {
-		l.meter = meter{startTime: now}
-		l.isSettling = (l.controller.probeLimit > 0 || now-l.stepTime < 2*l.lastDuration) &&
-			float64(earlierLoad) > maxEarlierFraction*float64(min(l.computeCapacity(), l.stepLoad))
-	} else if l.meter.addTick(load, l.controller.utilizationPercent, l.controller.poolPercent, l.isLimitBinding(load)); l.meter.isComplete(now) {
-		l.finishMeasurement(load)
+	c.recent.late = latenessMoments{late.first / max(punctualCount, 1), late.second / max(punctualCount, 1)}
+	c.recent.queuedCount = queuedCount
+	if c.probe != nil {
+		c.probe.earlierWeight = earlierWeight
 	}
 	l.scheduleDispatch()
-}
-
-// isLimitBinding reports whether work waits for the limit or its pacing, and not only for another condition.
-func (l *Limiter) isLimitBinding(load int) bool {
-	isPaced := l.nextStartTime > l.loop.Now()
-	return l.queue.length > 0 && (isPaced && 2*load >= l.computeCapacity() || 4*load >= 3*l.computeCapacity())
-}
-
-// finishMeasurement also counts the late work that still runs, because a growing queue completes nothing.
-func (l *Limiter) finishMeasurement(load int) {
-	c, now, transitTime := &l.controller, l.loop.Now(), l.computeTransitTime()
-	duration := l.meter.getDuration()
-	for element := l.running.Front(); element != nil; element = element.Next() {
-		if p := element.Value.(*Permit); !p.IsRefusable && (c.probeLimit == 0 || p.startTime >= l.stepTime) && now-p.startTime > duration*3/2 {
-			l.meter.addWork(p.Cost.Weight, p.computeLateness(transitTime), now-p.startTime, duration)
-		}
-	}
-	limit := c.getActiveLimit()
-	m := l.meter.getMeasurement(now, limit, float64(l.computeCapacity()))
-	l.meter, l.lastLateness, l.lastDuration = meter{startTime: now}, m.lateness, duration
-	m.finalLateness = l.recentLateness
-	c.addMeasurement(m)
-	// Beside idle cores, very slow work starts at a rate that several measurements follow.
-	isGradual := duration >= 2*maxMeasurementDuration && m.hasIdleCores()
-	if changed := c.getActiveLimit(); limit >= stepFactor*changed || changed >= stepFactor*limit && !isGradual {
-		l.stepTime, l.stepLoad, l.isSettling = now, load, true
-	}
 }
 
 func (p *Permit) markOverdue() {
@@ -351,13 +303,10 @@ func (p *Permit) Release() {
 		if p.IsBackground {
 			l.background.recordDuration(l.loop.Now() - p.startTime)
 		}
-		lateness := p.computeLateness(l.computeTransitTime())
-		l.recentLateness += (lateness - l.recentLateness) / minSampleCount
-		l.meter.completedWork += float64(p.Cost.Weight) * p.computeTarget(l.computeTransitTime()).Seconds()
-		if p.startTime >= l.stepTime {
-			l.meter.addWork(p.Cost.Weight, lateness, l.loop.Now()-p.startTime, 2*max(l.lastDuration, p.Cost.Target))
-			l.meter.sampleCount++
-		}
+		l.controller.addSample(sample{weight: float64(p.Cost.Weight), startLoad: float64(p.startLoad),
+			endLoad: float64(l.total.weight), startTime: p.startTime, endTime: l.loop.Now(),
+			lateness: p.computeLateness(l.computeTransitTime()), phase: p.startPhase, isLimitInUse: l.isLimitInUse(),
+			hasBacklog: l.queue.length > 0})
 	}
 	p.Cancel()
 }
@@ -387,12 +336,7 @@ func (p *Permit) Cancel() {
 // isLimitInUse reports whether a third of the limit is in use. Latency says nothing about any other limit.
 func (l *Limiter) isLimitInUse() bool { return 3*l.total.weight >= l.computeCapacity() }
 
-// computeTarget allows half of the target to be spent in transit.
-func (p *Permit) computeTarget(transitTime time.Duration) time.Duration {
-	return max(p.Cost.Target, transitTime+p.Cost.Target/2)
-}
-
-// computeLateness returns the duration so far, divided by the target.
+// computeLateness returns the duration so far, divided by the target. Half of the target may be spent in transit.
 func (p *Permit) computeLateness(transitTime time.Duration) float64 {
-	return float64(p.limiter.loop.Now()-p.startTime) / float64(p.computeTarget(transitTime))
+	return float64(p.limiter.loop.Now()-p.startTime) / float64(max(p.Cost.Target, transitTime+p.Cost.Target/2))
 }

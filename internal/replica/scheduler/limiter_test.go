@@ -68,7 +68,9 @@ func TestUnusedLimitDoesNotChange(t *testing.T) {
 func TestLateWorkRaisesNoLimitThatNothingWaitsFor(t *testing.T) {
 	for _, hasBacklog := range []bool{false, true} {
 		c := &controller{limit: InitialLimit, capacityFactor: 1}
-		c.addMeasurement(measurement{load: 24, throughput: 12, lateness: 2, finalLateness: 2, isBinding: hasBacklog})
+		for range InitialLimit {
+			c.addSample(sample{weight: 1, startLoad: 24, lateness: 2, isLimitInUse: true, hasBacklog: hasBacklog})
+		}
 		if hasRisen := c.limit > InitialLimit; hasRisen != hasBacklog {
 			t.Errorf("with hasBacklog=%t, the limit goes from %d to %.0f", hasBacklog, InitialLimit, c.limit)
 		}

@@ -9,8 +9,7 @@ import (
 func TestPacingEndsSoonAfterTheWorkIsPunctualAgain(t *testing.T) {
 	f := newFixture()
 	const outageLateness = 21
-	f.controller.base.lateness, f.controller.estimate.lateness = outageLateness, outageLateness
-	f.lastLateness, f.recentLateness = outageLateness, outageLateness
+	f.controller.base.lateness, f.controller.recent.completed.first = outageLateness, outageLateness
 	for range 400 { // Each is the only permit of its flow, which starts in spite of the pacing.
 		permits := f.enqueueWork("tenant", sessionCost, PriorityLive, 1)
 		requireRunningCount(t, permits, 1)
@@ -18,7 +17,7 @@ func TestPacingEndsSoonAfterTheWorkIsPunctualAgain(t *testing.T) {
 	}
 	permits := f.enqueueWork("tenant", sessionCost, PriorityLive, InitialLimit)
 	requireRunningCount(t, permits, 1)
-	f.recentLateness = 0.7
+	f.controller.recent.completed.first = 0.7
 	f.advanceTicks(400 * time.Millisecond) // One interval is 250 ms.
 	requireRunningCount(t, permits, InitialLimit)
 }
