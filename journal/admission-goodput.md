@@ -6,7 +6,7 @@ Under `worst-cost`, the limit [settled at 22 to 28](cpu-per-operation.md#the-slo
 
 **No replacement was better overall.** The old controller stays, with two longer goals and one rule less.
 
-All runs have 300 operators on a 32-core virtual machine. Each figure is one run, and other guests took 0 to 14% of the processors. The cost of a key fell between the series, so compare only within a table.
+All runs have 300 operators on a 32-core virtual machine. Each figure is one run, and other guests took 0 to 11% of the processors. The cost of a key fell between the series, so compare only within a table.
 
 ## What fixed limits give
 
@@ -28,17 +28,17 @@ The plateau is mostly the price of a key. With the slow members nearly every key
 
 ## The replacements
 
-Each measures once per generation, which is the duration of a session.
+The first three measure once per generation, which is the duration of a session.
 
 | design | result |
 |---|---|
 | **Elasticity**. Compare the goodput at two loads, and move toward the load where 1% more gives 0.35% more | Only in the model. With a hidden slow machine whose speed varies by 30%, the p99 was 1.1 to 33 s. Deep in a queue, noise looks like a gain, and nothing anchors the limit |
 | **Goodput times a goal,** with the goodput from Little's law and the higher of two measurements | In the model, sessions bunch into waves. The front of a wave showed 2.8 times the true goodput, and the p99 was 8 to 45 s |
-| **The same with counted completions**. The goal is 1.7 times the duration at a third of the load, a geometric mean ignores stragglers, and all starts are paced | See below |
+| **The same with counted completions** (a51c57b5). The goal is 1.7 times the duration at a third of the load, a geometric mean ignores stragglers, and all starts are paced | See below |
 | The old controller with probes at a third, and a factor of 1.8 | 111 keys a second in 15 s of `worst-cost`, beside 144 for the previous row. It probed four times in 16 s, because the tail of a new pool made its limit dip |
 | The old controller with a factor of 1.55 everywhere | 80 and 107 keys a second, with 10% steal time. Three of the model's tests failed, with a p99 of up to 6 s at a hidden bottleneck |
 
-The third was steady at saturation: 105 to 120 sessions under `worst-cost`, a small tenant's p99 of 974 ms in `overload-faulty`, and a plateau of 62% in `slow-machine-saturated`. On a fleet of 157 machines an early form issued 516 keys a second, against 491 with the old controller and 645 with a fixed limit of 900. It needed 30 s to reach a limit of 350. These runs alternated its last form with the old controller, on one build:
+In its successive forms, the third was steady at saturation: 105 to 120 sessions under `worst-cost`, a small tenant's p99 of 974 ms in `overload-faulty`, and a plateau of 62% in `slow-machine-saturated`. On a fleet of 157 machines an early form issued 516 keys a second, against 491 with the old controller and 645 with a fixed limit of 900. It needed 30 s to reach a limit of 350. These runs alternated its last form with the old controller, on one build:
 
 | | old | goodput times a goal |
 |---|---|---|
