@@ -366,9 +366,15 @@ func (c *Client) extendChain(
 	}
 	c.saveSignedLink(trusted, link)
 	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline {
-		// The referee orders links by their times, which this host's clock may have advanced. A failed read must not
-		// prevent the replacement.
-		latest, err := c.readLinkToExtend(ctx)
+		// The referee orders links by their times, which this host's clock may have advanced. A failed or blocked read
+		// must not prevent the replacement.
+		timeout := 2 * certifiedReadTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		readContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		latest, err := c.readLinkToExtend(readContext)
 		if err == nil && latest.GetLinkSequence() > current.Sequence && !showsLink(latest, &link) {
 			return nil, newSupersededLinkError(latest)
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,6 +218,54 @@ func TestOfflineSignerSeesWhatItGrants(t *testing.T) {
 	}
 	signer.RequestSignature = func(string) (Hex, error) { return make(Hex, 64), nil }
 	requireErrorText(t, getError(f.client.GrantExport(t.Context(), "lost", signer, options)), "is invalid")
+}
+
+// blockingChainService answers no read once isBlocked is set, as release 0.5.0 does during an outage of the witnesses.
+type blockingChainService struct {
+	chainService
+	isBlocked, isSubmitted *atomic.Bool
+}
+
+func (s blockingChainService) GetSpendingKey(
+	ctx context.Context, _ *keyforgev1.GetSpendingKeyRequest,
+) (*SpendingKeyStatus, error) {
+	if s.isBlocked.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.status, nil
+}
+
+func (s blockingChainService) ReplaceSpendingKey(
+	ctx context.Context, _ *keyforgev1.ReplaceSpendingKeyRequest,
+) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+	if ctx.Err() == nil {
+		s.isSubmitted.Store(true)
+	}
+	return new(keyforgev1.ReplaceSpendingKeyResponse), ctx.Err()
+}
+
+func TestBlockedReadDoesNotPreventASignedReplacement(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, time.Minute} {
+		runInVirtualTime(t, func(t *testing.T) {
+			f := newForgeryFixture(t)
+			service := blockingChainService{chainService{&f.scriptedService, f.reportOwnChain()}, new(atomic.Bool),
+				new(atomic.Bool)}
+			for _, link := range f.client.replicas.links {
+				link.Service, link.hedgedService = service, service
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			_, err := f.client.ReplaceSpendingKey(ctx, foreignKey.Public(), &OfflineSigner{PublicKey: ownRecoveryKey.Public(),
+				RequestSignature: func(text string) (Hex, error) {
+					service.isBlocked.Store(true)
+					return protocoltest.Require(ParseRecoveryRequest(text)).SignRequest(ownRecoveryKey)
+				}})
+			if !errors.Is(err, context.DeadlineExceeded) || !service.isSubmitted.Load() {
+				t.Errorf("with timeout %v, the link is submitted: %t, and the error is %v", timeout, service.isSubmitted.Load(), err)
+			}
+		})
+	}
 }
 
 // The replicas report a last resort that is ahead of the host's clock, because that is slow or because they lie.
