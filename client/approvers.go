@@ -54,6 +54,20 @@ func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protoco
 func (c *Client) EnrollApprovers(
 	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
 ) (*SpendingKeyStatus, error) {
+	return c.EnrollApproversWithOptions(ctx, spendingKey, policy, recoveryKey, ApproverOptions{})
+}
+
+// ApproverOptions holds the options of EnrollApproversWithOptions.
+type ApproverOptions struct {
+	// AbandonLostChain is Enrollment.AbandonLostChain for a call that is also the first enrollment.
+	AbandonLostChain bool
+}
+
+// EnrollApproversWithOptions is EnrollApprovers with options.
+func (c *Client) EnrollApproversWithOptions(
+	ctx context.Context, spendingKey crypto.PublicKey, policy ApprovalPolicy, recoveryKey crypto.Signer,
+	options ApproverOptions,
+) (*SpendingKeyStatus, error) {
 	encoded, err := policy.encodePolicy(spendingKey, recoveryKey.Public())
 	if err != nil {
 		return nil, err
@@ -63,7 +77,7 @@ func (c *Client) EnrollApprovers(
 		return nil, err
 	}
 	if status.GetRecoveryKey() == "" {
-		return c.enrollFirstLink(ctx, status, spendingKey, encoded, recoveryKey)
+		return c.enrollFirstLink(ctx, status, spendingKey, encoded, recoveryKey, options)
 	}
 	return c.extendChain(ctx, status, spendingKey, recoveryKey, &statedPolicy{encoded})
 }
@@ -92,7 +106,7 @@ func (c *Client) checkImmediateEnrollment(ctx context.Context, status *SpendingK
 // enrollFirstLink starts a chain with a discarded spending key, and replaces that by spendingKey and policy.
 func (c *Client) enrollFirstLink(
 	ctx context.Context, status *SpendingKeyStatus, spendingKey crypto.PublicKey, policy *protocol.ApprovalPolicy,
-	recoveryKey crypto.Signer,
+	recoveryKey crypto.Signer, options ApproverOptions,
 ) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(spendingKey)
 	signerKey, signerErr := protocol.NewSpendingKey(recoveryKey.Public())
@@ -122,8 +136,8 @@ func (c *Client) enrollFirstLink(
 			return nil, err
 		}
 	}
-	status, err = c.EnrollCredentials(ctx,
-		Enrollment{SpendingKey: NewPrivateKey(discardedKey), RecoveryKey: recoveryKey.Public(), KeepPending: true})
+	status, err = c.EnrollCredentials(ctx, Enrollment{SpendingKey: NewPrivateKey(discardedKey),
+		RecoveryKey: recoveryKey.Public(), KeepPending: true, AbandonLostChain: options.AbandonLostChain})
 	if err != nil {
 		return nil, err
 	}

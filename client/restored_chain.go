@@ -61,6 +61,7 @@ func (c *Client) checkLostChain(status *SpendingKeyStatus, expected *TrustedChai
 	}
 	return newConflictError("the ledger has lost the activation of spending key %s with recovery key %s; enroll those "+
 		"again, and replace the spending key once they are active; --abandon-lost-chain (SDK: AbandonLostChain) enrolls "+
-		"other keys, but a key that was reshared since that activation can then only be exported",
+		"other keys, but a key that was reshared since that activation can then only be exported; a first enrollment "+
+		"with approvers has discarded its spending key, so its repetition needs that option",
 		lost.FirstSpendingKey, lost.RecoveryKey)
 }

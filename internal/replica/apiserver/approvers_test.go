@@ -260,3 +260,20 @@ func TestAPIDerivesTheAddressesAndTheDescriptorOfTheSDK(t *testing.T) {
 	s.requireResponse(t, "GetAddress", strings.Replace(request, "7", "7h", 1), "hardened")
 	s.requireResponse(t, "GetAddress", `{"vault_id":"solana","chain":"solana","path":"0"}`, "needs a secp256k1 key")
 }
+
+func TestFirstEnrollmentWithApproversCanAbandonALostChain(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		recoveryKey := ledgertest.GetRecoveryKey("alice")
+		lost := &client.TrustedChain{Tenant: "alice", IsPending: true, WasActive: true,
+			FirstSpendingKey: client.Hex(ledgertest.EncodeKey(deriveSigner("discarded"))),
+			RecoveryKey:      client.Hex(ledgertest.EncodeKey(recoveryKey))}
+		host := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints, TrustedChain: lost, DialContext: s.dialAddress})
+		_, err := host.EnrollApprovers(t.Context(), derivePublicKey("spending"), twoApprovers, recoveryKey)
+		requireError(t, err, client.ErrConflict, "--abandon-lost-chain")
+		_, err = host.EnrollApproversWithOptions(t.Context(), derivePublicKey("spending"), twoApprovers, recoveryKey,
+			client.ApproverOptions{AbandonLostChain: true})
+		requireSuccess(t, err)
+		s.requireActiveKey(t, "spending")
+	})
+}

@@ -62,7 +62,7 @@ func (f *approverFlags) readPolicy() (policy client.ApprovalPolicy, err error) {
 
 // enrollApprovers is enrollSpendingKey with approvers. It needs only the public key in path.
 func (c *clientInvocation) enrollApprovers(
-	ctx context.Context, path string, keys tenantKeys, flags *approverFlags,
+	ctx context.Context, path string, keys tenantKeys, flags *approverFlags, abandonLostChain bool,
 ) (*client.SpendingKeyStatus, error) {
 	policy, err := flags.readPolicy()
 	if err != nil {
@@ -87,7 +87,8 @@ func (c *clientInvocation) enrollApprovers(
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.client.EnrollApprovers(ctx, spendingKey, policy, keys.recovery)
+	status, err := c.client.EnrollApproversWithOptions(ctx, spendingKey, policy, keys.recovery,
+		client.ApproverOptions{AbandonLostChain: abandonLostChain})
 	if replacedKey := previous.GetActiveKey(); status != nil && replacedKey != "" &&
 		replacedKey != status.GetActiveKey() && !flags.removesApprovers {
 		fmt.Fprintf(c.stderr, "Destroy every copy of the replaced spending key, %s. Three replicas could hide its "+

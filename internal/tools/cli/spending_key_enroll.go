@@ -43,7 +43,7 @@ Repeat the command on each of the tenant's hosts. From then on that host refuses
 		Args: cobra.ExactArgs(1),
 	}, true, func(ctx context.Context, call *clientInvocation, keys tenantKeys) error {
 		if approvers.isSet() {
-			return call.printSpendingKeyStatus(call.enrollApprovers(ctx, call.arguments[0], keys, &approvers))
+			return call.printSpendingKeyStatus(call.enrollApprovers(ctx, call.arguments[0], keys, &approvers, abandonLostChain))
 		}
 		return call.printSpendingKeyStatus(call.enrollSpendingKey(ctx, call.arguments[0], keys, abandonLostChain))
 	})
