@@ -744,8 +744,8 @@ type GetSpendingKeyResponse struct {
 	NextPolicyEpoch uint32 `protobuf:"varint,20,opt,name=next_policy_epoch,json=nextPolicyEpoch,proto3" json:"next_policy_epoch,omitempty"`
 	// A disaster recovery suspends the tenant's signatures until AcceptLoss.
 	AwaitsLossAcceptance bool `protobuf:"varint,21,opt,name=awaits_loss_acceptance,json=awaitsLossAcceptance,proto3" json:"awaits_loss_acceptance,omitempty"`
-	// Approvals should have a policy_epoch, because a current approver was removed once, or may have been by a link
-	// that a disaster recovery has lost.
+	// Approvals should have a policy_epoch, because an approver was removed and added again, or may have been by a
+	// link that a disaster recovery has lost. It stays set.
 	NeedsPolicyEpoch bool `protobuf:"varint,22,opt,name=needs_policy_epoch,json=needsPolicyEpoch,proto3" json:"needs_policy_epoch,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

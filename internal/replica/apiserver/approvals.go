@@ -31,12 +31,14 @@ func parseApprovals(source *keyforgev1.Approvals) (_ *protocol.SpendingApprovals
 	return approvals, err
 }
 
-// checkVoidApprovals spares request a record if holders would refuse it for a removed approver.
+// checkVoidApprovals spares request a record if holders would refuse it for a removed approver. It also refuses
+// approvals that were used before protocol version 7.
 func (s *server) checkVoidApprovals(request *record.SpendingRequest) error {
 	if request.Approvals == nil {
 		return nil
 	}
-	history, err := s.recentLinks.readHistory(s.Backend.GetView(), request.Tenant)
+	view := s.Backend.GetView()
+	history, err := s.recentLinks.readHistory(view, request.Tenant)
 	if err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (s *server) checkVoidApprovals(request *record.SpendingRequest) error {
 	}); err != nil {
 		return refusal.New(refusal.Rejected, "%v", err)
 	}
-	return nil
+	return s.earlierApprovals.checkUnused(view, history.selection, request)
 }
 
 func encodeKeys(keys []wire.Hex) (encoded []string) {

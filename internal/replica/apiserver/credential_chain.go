@@ -44,7 +44,7 @@ func (s *server) describeChain(response *keyforgev1.GetSpendingKeyResponse, enro
 	current := protocol.ChainLink{Sequence: response.GetLinkSequence()}
 	next := protocol.ChainLink{Sequence: current.ComputeNextEpochSequence(minTime)}
 	response.NextPolicyEpoch = uint32(next.GetPolicyEpoch())
-	response.NeedsPolicyEpoch = len(history.restoredApprovers) > 0 || history.mayLackRemovals
+	response.NeedsPolicyEpoch = history.needsPolicyEpoch
 	return err
 }
 

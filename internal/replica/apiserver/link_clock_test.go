@@ -129,3 +129,25 @@ func TestSlowClockReplacesAKeyAfterALastResort(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueSlowRecoveryMachineCannotReplaceAKeyAfterALastResort(t *testing.T) {
+	// Virtual time is monotonic, so the slow machine receives the request in a separate run.
+	var requestText string
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		time.Sleep(time.Hour)
+		s.commitLastResortNow()
+		_, requestText = s.prepareLinkRequest(t, "next", nil)
+	})
+	parseWithClockLag := func(clockLag time.Duration) (err error) {
+		runVirtualService(t, func(*testing.T, *virtualService) {
+			time.Sleep(time.Until(ledgertest.Now.Add(time.Hour - clockLag)))
+			_, err = client.ParseRecoveryRequest(requestText)
+		})
+		return err
+	}
+	requireSuccess(t, parseWithClockLag(4*time.Minute))
+	knownissue.Bug{Name: "slow-clock-refuses-replacement-after-last-resort"}.ExpectFailure(t,
+		func() error { return parseWithClockLag(6 * time.Minute) })
+}

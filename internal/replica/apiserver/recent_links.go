@@ -24,9 +24,10 @@ type linkHistory struct {
 	precedesRecovery bool
 	// restoredApprovers holds the keys of the highest link's policy that an earlier link has removed. It is read-only.
 	restoredApprovers map[string]bool
-	// mayLackRemovals is set if a link follows a lossy recovery. Operators return only the highest of the lost links,
-	// and remember the approvers that the others have removed.
-	mayLackRemovals bool
+	// needsPolicyEpoch is set from the first link that restores an approver, or that follows a lossy recovery. Operators
+	// return only the highest of the lost links, and remember the approvers that the others have removed.
+	needsPolicyEpoch bool
+	selection        selectionRecord
 }
 
 // recentLinkIndex reads each retained record once per recovery. It is safe for concurrent use.
@@ -41,14 +42,15 @@ type recentLinkIndex struct {
 	signedIndices map[string]uint64
 	approvers     map[string]approverHistory
 	// hasLoss is set once a lossy recovery has been read.
-	hasLoss bool
+	hasLoss   bool
+	selection selectionRecord
 }
 
 // approverHistory describes one tenant's approvers, by their encoded keys.
 type approverHistory struct {
 	policy            *protocol.ApprovalPolicy
 	removed, restored map[string]bool
-	mayLackRemovals   bool
+	needsPolicyEpoch  bool
 }
 
 // addPolicy replaces restored instead of modifying it, because readers share it.
@@ -62,7 +64,7 @@ func (h *approverHistory) addPolicy(policy *protocol.ApprovalPolicy) {
 	h.policy, h.restored = policy, make(map[string]bool)
 	for _, key := range policy.ListKeys() {
 		if h.removed[string(key)] {
-			h.restored[string(key)] = true
+			h.restored[string(key)], h.needsPolicyEpoch = true, true
 		}
 	}
 }
@@ -72,7 +74,7 @@ func (x *recentLinkIndex) addNewRecords(view *ledger.View) error {
 	if recovery := view.GetLatestRecovery(); x.linkTimes == nil || x.recovery != recovery {
 		x.recovery, x.nextIndex, x.barrierTime, x.lossTime = recovery, 0, 0, 0
 		x.linkTimes, x.signedIndices = make(map[string]record.Timestamp), make(map[string]uint64)
-		x.approvers, x.hasLoss = make(map[string]approverHistory), false
+		x.approvers, x.hasLoss, x.selection = make(map[string]approverHistory), false, selectionRecord{}
 	}
 	if x.nextIndex >= view.GetRetentionEndIndex() {
 		return nil
@@ -96,7 +98,7 @@ func (x *recentLinkIndex) readHistory(view *ledger.View, tenant string) (linkHis
 	precedesRecovery := view.GetLatestLoss().Index > 0 && x.signedIndices[tenant] < view.GetWitnessBaseSize()
 	approvers := x.approvers[tenant]
 	return linkHistory{x.linkTimes[tenant], x.barrierTime, x.lossTime, precedesRecovery, approvers.restored,
-		approvers.mayLackRemovals}, err
+		approvers.needsPolicyEpoch, x.selection}, err
 }
 
 func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *record.Record) {
@@ -107,7 +109,12 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 	} else if selection != nil && selection.Version == protocol.Version7 {
 		x.barrierTime = entry.Time
 	}
-	x.hasLoss = x.hasLoss || record.GetLossyRecovery(entry.Body) != nil
+	loss := record.GetLossyRecovery(entry.Body)
+	x.hasLoss = x.hasLoss || loss != nil
+	if x.selection.index == 0 &&
+		(selection != nil && selection.Version >= protocol.Version7 || loss != nil && loss.SelectsVersion7) {
+		x.selection = selectionRecord{index, entry.Time}
+	}
 	body, isLink := entry.Body.(*record.ExtendChain)
 	if !isLink {
 		return
@@ -115,7 +122,7 @@ func (x *recentLinkIndex) addRecord(view *ledger.View, index uint64, entry *reco
 	tenant := body.Chain.Root.Tenant
 	approvers := x.approvers[tenant]
 	approvers.addPolicy(body.Chain.GetHighestLink().Policy)
-	approvers.mayLackRemovals = x.hasLoss || approvers.mayLackRemovals || body.IsReturned
+	approvers.needsPolicyEpoch = x.hasLoss || approvers.needsPolicyEpoch || body.IsReturned
 	x.linkTimes[tenant], x.approvers[tenant] = entry.Time, approvers
 	if !body.IsReturned { // Another operator may still return a higher link.
 		x.signedIndices[tenant] = index

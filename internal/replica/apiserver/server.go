@@ -80,16 +80,17 @@ type server struct {
 	peers        peerLinks
 	recovery     recoveryGuard
 	// certifiedView is the last result of certifyPrefix.
-	certifiedView atomic.Pointer[signedView]
-	renderedKeys  *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
-	recentLinks   recentLinkIndex
-	retirements   retirementCache
-	quotas        requestQuotas
-	memory        *memoryBudget
-	connections   *connectionTable
-	streams       streamTable
-	refusals      *refusalLog
-	unknownKeys   *rate.Limiter
+	certifiedView    atomic.Pointer[signedView]
+	renderedKeys     *lru.Cache[uint64, *keyforgev1.Key] // By ledger index.
+	recentLinks      recentLinkIndex
+	earlierApprovals earlierApprovalIndex
+	retirements      retirementCache
+	quotas           requestQuotas
+	memory           *memoryBudget
+	connections      *connectionTable
+	streams          streamTable
+	refusals         *refusalLog
+	unknownKeys      *rate.Limiter
 	// certifiedRevocations holds the tenant keys whose revocation is known to be certified.
 	certifiedRevocations sync.Map
 	// enrollmentTokens maps the name of a tenant to its *enrollmentToken.

@@ -75,6 +75,31 @@ func TestRemovalVoidsAnApprovalEvenIfItsApproverReturns(t *testing.T) {
 	})
 }
 
+func TestVoidedRequestStaysVoidAfterASecondRemoval(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.enrollApproversWithVault(t, protocol.LatestVersion)
+		host := s.connectClient(t, "alice", s.endpoints...)
+		createRequest := func() *client.SignatureRequest {
+			request := protocoltest.Require(host.CreateSignatureRequest(t.Context(), "vault",
+				client.RequestContent{Message: []byte("payment")}))
+			for _, approver := range []string{"first approver", "second approver"} {
+				requireSuccess(t, request.Approve(deriveSigner(approver)))
+			}
+			return request
+		}
+		voided := createRequest()
+		for index, policy := range []client.ApprovalPolicy{threeApprovers, twoApprovers, threeApprovers, twoApprovers} {
+			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey(fmt.Sprint("spending ", index)), policy,
+				ledgertest.GetRecoveryKey("alice")))
+		}
+		for request, expectedText := range map[*client.SignatureRequest]string{
+			voided: "voids its approvals", createRequest(): errAdmitted.Error()} {
+			_, err := host.SubmitSignatureRequest(t.Context(), request, deriveSigner("spending 3"), client.PSBTOptions{})
+			requireError(t, err, client.ErrConflict, expectedText)
+		}
+	})
+}
+
 // The ledger lacks the link that added the third approver, and the returned link has removed it.
 func TestReturnedLinkVoidsTheApprovalOfAnUnlistedApprover(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {

@@ -209,6 +209,15 @@ func (a *SpendingApprovals) ComputeDigest(
 		encodeInteger(uint64(a.PolicyEpoch)))
 }
 
+// ComputeUseDigest identifies the use of the approvals for authorization. It omits the approvers, so that a surplus
+// approval yields no second record. recoveryKey has no effect if PolicyEpoch is 0.
+func (a *SpendingApprovals) ComputeUseDigest(
+	clusterID ClusterID, recoveryKey SpendingKey, authorization *Authorization,
+) Digest {
+	signed, leaf := a.ComputeDigest(clusterID, recoveryKey, authorization), authorization.ComputeApprovalLeaf()
+	return ComputeDigest("used-approvals", signed[:], leaf[:])
+}
+
 // CheckApprovers returns an error unless the approvals suffice under link, which must have a policy. It verifies no
 // signature.
 func (a *SpendingApprovals) CheckApprovers(link *ChainLink) error {

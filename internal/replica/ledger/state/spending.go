@@ -167,14 +167,11 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 }
 
 // checkUnusedApprovals returns the key of the row that consumes the verified approvals of r, or nil if there is none.
-// The key omits the approvers, so that a surplus approval yields no second record.
 func checkUnusedApprovals(view *View, r *record.SpendingRequest, enrollment *Enrollment) ([]byte, error) {
 	if r.Approvals == nil || !view.Rules.ConsumesApprovals {
 		return nil, nil
 	}
-	signed := r.Approvals.ComputeDigest(view.Genesis.ClusterID, enrollment.Chain.Root.RecoveryKey, &r.Authorization)
-	leaf := r.Authorization.ComputeApprovalLeaf()
-	digest := protocol.ComputeDigest("used-approvals", signed[:], leaf[:])
+	digest := r.Approvals.ComputeUseDigest(view.Genesis.ClusterID, enrollment.Chain.Root.RecoveryKey, &r.Authorization)
 	var usedIndex table.IndexRow
 	key := table.UsedApprovals.NewKey(digest[:])
 	isUsed, err := view.Rows.FindRow(key, &usedIndex)
