@@ -50,6 +50,7 @@ var methodsWithoutCheckpoint = map[string]string{
 	"SubmitAdminAction": "revocation", "SubmitAdminActionWithOverride": "revocation",
 	"AttestLink": "revocation", "ConfirmLink": "revocation",
 	"EnrollApprovers": "revocation", "ReplaceSpendingKey": "revocation", "CancelEnrollment": "revocation",
+	"EnrollApproversWithOptions": "revocation",
 }
 
 func TestEverySDKMethodHonorsTheCheckpoint(t *testing.T) {

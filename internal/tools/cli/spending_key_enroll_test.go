@@ -84,7 +84,7 @@ func TestReplacementWithApproversIsSentDuringAnOutage(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err := call.enrollApprovers(ctx, "next", tenantKeys{recovery: signers["recovery"]},
-		&approverFlags{cmd: newSpendingKeyEnrollCommand(), paths: []string{"approver"}, quorum: 1})
+		&approverFlags{cmd: newSpendingKeyEnrollCommand(), paths: []string{"approver"}, quorum: 1}, false)
 	if !slices.ContainsFunc(replicas, func(replica *stubReplica) bool {
 		link := replica.submittedLink.Load()
 		return hex.EncodeToString(link.GetSpendingKey()) == encodedKeys["next"] &&
