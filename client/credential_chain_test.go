@@ -262,7 +262,7 @@ func TestBlockedReadDoesNotPreventASignedReplacement(t *testing.T) {
 					return protocoltest.Require(ParseRecoveryRequest(text)).SignRequest(ownRecoveryKey)
 				}})
 			if !errors.Is(err, context.DeadlineExceeded) || !service.isSubmitted.Load() {
-				t.Errorf("with timeout %v, the link is submitted: %t, and the error is %v", timeout, service.isSubmitted.Load(), err)
+				t.Errorf("with timeout %v, the link is submitted: %t, with error %v", timeout, service.isSubmitted.Load(), err)
 			}
 		})
 	}
