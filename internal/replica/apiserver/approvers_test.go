@@ -268,7 +268,8 @@ func TestFirstEnrollmentWithApproversCanAbandonALostChain(t *testing.T) {
 		lost := &client.TrustedChain{Tenant: "alice", IsPending: true, WasActive: true,
 			FirstSpendingKey: client.Hex(ledgertest.EncodeKey(deriveSigner("discarded"))),
 			RecoveryKey:      client.Hex(ledgertest.EncodeKey(recoveryKey))}
-		host := s.openClient(t, "alice", client.Config{Endpoints: s.endpoints, TrustedChain: lost, DialContext: s.dialAddress})
+		host := s.openClient(t, "alice",
+			client.Config{Endpoints: s.endpoints, TrustedChain: lost, DialContext: s.dialAddress})
 		_, err := host.EnrollApprovers(t.Context(), derivePublicKey("spending"), twoApprovers, recoveryKey)
 		requireError(t, err, client.ErrConflict, "--abandon-lost-chain")
 		_, err = host.EnrollApproversWithOptions(t.Context(), derivePublicKey("spending"), twoApprovers, recoveryKey,
