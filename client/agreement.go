@@ -157,6 +157,7 @@ func (r *endpointRound[T]) callLink(ctx context.Context, link *replicaLink) endp
 	if (err == nil || endpointResponse[T]{err: err}.isFinalRefusal()) && serverKey != (signature.PublicKey{}) {
 		if _, isRepeated := r.respondents.LoadOrStore(serverKey, nil); isRepeated {
 			result, err = nil, errRepeatedReplica
+			link.set.hasRepeatedReplica.Store(true)
 		}
 	}
 	if err == nil {

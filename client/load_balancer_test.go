@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -102,6 +103,35 @@ func TestAgreementBehindTwoLoadBalancersBypassesAPausedReplica(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAgreementBehindFiveLoadBalancersReachesASecondReplica(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		settings, replicas := serveStubReplicas(t, "")
+		var callCounts, connectionCounts [5]atomic.Int32
+		for index, replica := range replicas {
+			replica.setRefusal(func() error {
+				callCounts[index].Add(1)
+				return nil
+			})
+		}
+		dial, addresses := settings.DialContext, settings.Endpoints
+		settings.Endpoints = nil
+		for index := range addresses {
+			settings.Endpoints = append(settings.Endpoints, fmt.Sprintf("%d.balancer.test:1", index))
+		}
+		settings.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dial(ctx, network, addresses[int(connectionCounts[address[0]-'0'].Add(1)-1)%len(addresses)])
+		}
+		c := protocoltest.Require(New(settings))
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), confirmationTimeout)
+		defer cancel()
+		if err := readAgreedStatus(ctx, c); err != nil || callCounts[0].Load() < 5 || callCounts[1].Load() == 0 {
+			t.Errorf("the error is %v after %d calls to the first replica and %d to the second, expected its confirmation",
+				err, callCounts[0].Load(), callCounts[1].Load())
+		}
+	})
 }
 
 func TestCloseEndsARetryDelay(t *testing.T) {

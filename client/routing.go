@@ -29,6 +29,8 @@ type replicaSet struct {
 	links         []*replicaLink
 	endpointCount int
 	preferred     atomic.Int32
+	// hasRepeatedReplica is set once two links have reached one replica, which reveals load balancers.
+	hasRepeatedReplica atomic.Bool
 	// choiceCount rotates the choice among equally loaded followers.
 	choiceCount atomic.Uint32
 	closed      atomic.Bool
@@ -38,7 +40,9 @@ type replicaSet struct {
 	certificates *identity.CertificateSource
 }
 
-func (s *replicaSet) hasSharedAddresses() bool { return s.endpointCount < protocol.RefereeCount }
+func (s *replicaSet) hasSharedAddresses() bool {
+	return s.endpointCount < protocol.RefereeCount || s.hasRepeatedReplica.Load()
+}
 
 func (s *replicaSet) addLink(options apilink.Options) {
 	options.OnResponse, options.SingleConnection = s.followLeader, s.hasSharedAddresses()
