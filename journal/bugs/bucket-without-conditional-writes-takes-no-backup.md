@@ -20,8 +20,8 @@ From protocol version 7 on, pages have [unique names](../object-storage.md#names
 
 ## Test
 
-`TestServerThatRefusesConditionalWritesTakesABackupAfterTheSelection` fails with plain names. It replaces an expected failure of `CreateObject`, which only an unfinished upgrade still uses. The script passes.
+`TestServerThatRefusesConditionalWritesTakesABackupAfterTheSelection` fails with plain names. The script passes.
 
 ## Cost
 
-One listing and one small object per page. Until the selection, such a server takes no backup, as with 0.5.0, which must be able to restore those pages.
+One listing and one small object per page. Until the selection, such a server takes no backup, as with 0.5.0, which must be able to restore those pages (`TestKnownIssueServerThatRefusesConditionalWritesStoresNothing`).

@@ -18,8 +18,8 @@ That fallback was removed first, which left the bug on a server that silently ig
 
 ## Test
 
-`TestLateUploadLosesNoEntry` and `TestSecondWriterLosesNoEntry` fail with plain names. They replace two expected failures of `CreateObject`. The script passes.
+`TestLateUploadLosesNoEntry` and `TestSecondWriterLosesNoEntry` fail with plain names. The script passes.
 
 ## Cost
 
-One listing and one small object per page. Until the selection, pages keep the names and the weakness of 0.5.0, which must be able to restore them.
+One listing and one small object per page. Until the selection, pages keep the names and the weakness of 0.5.0, which must be able to restore them (`TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites`).

@@ -22,4 +22,4 @@ Every superseded share becomes an unrecorded one, like every current share. The 
 
 ## Cost
 
-If the ledger has pruned such a generation while the operator was halted, its share stays until the key's next reshare.
+The replay meets no pruned generation, so [its share stayed](reset-keeps-pruned-shares.md). After a fork it still does, until the key's next reshare.

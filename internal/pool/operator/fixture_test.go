@@ -46,6 +46,8 @@ type fixture struct {
 	outcomes []*protocol.Outcome
 	// recoveries holds the encoded record of each element of outcomes that stands for a recovery.
 	recoveries map[*protocol.Outcome][]byte
+	// prunedIndices holds the ledger indices of the outcomes that no batch contains.
+	prunedIndices []uint64
 	// isSilent lists the replicas that keep their links and answer nothing.
 	isSilent [protocol.RefereeCount]bool
 	// omitsOutcomes lists the replicas whose batches and lookup responses contain no outcome.
@@ -188,7 +190,7 @@ func (f *fixture) answerPoll(replica int, request message.OutcomeRequest, deadli
 	if size < request.After {
 		return
 	}
-	f.sendFromReplica(replica, f.newBatch(request, min(size, request.After+testBatchSize), nil))
+	f.sendFromReplica(replica, f.newBatch(request, min(size, request.After+testBatchSize), f.prunedIndices))
 }
 
 // issuedKey is one generation of a key.

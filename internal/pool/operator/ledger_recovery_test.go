@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func (f *fixture) signAction(action record.Action) *record.SignedAction {
@@ -308,4 +310,54 @@ func TestResetKeepsExactlyTheSupersededSharesThatTheLedgerLacks(t *testing.T) {
 			f.requireValidShare(keys[1], protocoltest.Require(p.exportShare(keys[1])))
 		})
 	}
+}
+
+// resetAfterPruning reshares a key 3+lostCount times, and resets the operator to a ledger that has the first three
+// reshares, and has pruned two of those.
+func resetAfterPruning(f *fixture, lostCount int, isFork bool) (*process, []issuedKey) {
+	generations := f.issueKeys(1)
+	for index := range 3 + lostCount {
+		previous := generations[index]
+		generations = append(generations, f.commitUnanimous(f.cluster.NewReshare(previous.session, previous.record, 0)))
+	}
+	f.issueKeys(1)
+	p := f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Second)
+	if count := len(p.listUnrecorded(generations[0].record.PublicKey, true)); count != len(generations)-1 {
+		f.Fatalf("%d shares are superseded, expected %d", count, len(generations)-1)
+	}
+	if isFork {
+		f.outcomes, p.forks.isUnresolved = f.outcomes[:4:4], true
+	} else {
+		f.announceAction(f.commitRecovery(7, 4, true))
+	}
+	f.prunedIndices = []uint64{2, 3}
+	f.requireSuccess(p.ResetCheckpoint())
+	f.loop.Advance(5 * time.Second)
+	f.requireValidShare(generations[3], p.readShare(generations[0].record.PublicKey))
+	return p, generations
+}
+
+func TestResetDropsTheSharesOfPrunedGenerationsOnly(t *testing.T) {
+	for _, lostCount := range []int{0, 2} {
+		f := newFixture(t)
+		p, generations := resetAfterPruning(f, lostCount, false)
+		unrecorded := p.listUnrecorded(generations[0].record.PublicKey, false)
+		if len(unrecorded) != lostCount {
+			t.Fatalf("the key has %d unrecorded shares, expected %d", len(unrecorded), lostCount)
+		}
+		for index, share := range unrecorded {
+			f.requireValidShare(generations[4+index], share)
+		}
+	}
+}
+
+func TestKnownIssueResetAfterAForkKeepsPrunedShares(t *testing.T) {
+	p, generations := resetAfterPruning(newFixture(t), 0, true)
+	knownissue.Bug{Name: "reset-keeps-pruned-shares"}.ExpectFailure(t, func() error {
+		if count := len(p.listUnrecorded(generations[0].record.PublicKey, false)); count > 0 {
+			return fmt.Errorf("the key has %d unrecorded shares, expected none", count)
+		}
+		return nil
+	})
 }

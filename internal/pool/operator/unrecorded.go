@@ -53,7 +53,8 @@ func (n *Node) reviewKeys(publicKeys [][]byte) {
 			n.loop.Schedule(fetchTimeout, func() { n.reviewKeys(publicKeys) })
 		} else if l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error {
 			// One replica can serve an outcome of the lost branch.
-			return t.SetRecordedIndex(l.publicKey, l.minLedgerIndex)
+			return cmp.Or(n.shares.DeleteEarlierUnrecorded(t, l.publicKey, l.minLedgerIndex),
+				t.SetRecordedIndex(l.publicKey, l.minLedgerIndex))
 		}) {
 			n.reviewKeys(publicKeys[1:])
 		}

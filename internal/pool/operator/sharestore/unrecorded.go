@@ -52,6 +52,21 @@ func (t *Transaction) PutUnrecorded(entry *Entry) {
 	t.tables.hasUnrecorded = true
 }
 
+// DeleteEarlierUnrecorded drops the key's unrecorded shares below ledgerIndex, a lower bound of the index of its
+// current generation. The ledger has reshared the key since, and a replay meets no generation that it has pruned.
+// After a fork it does nothing, because ledgerIndex may then be that of the other branch.
+func (s *Store) DeleteEarlierUnrecorded(t *Transaction, publicKey []byte, ledgerIndex uint64) error {
+	if branchIndex, err := readRecordedIndex(t.batch, branchIndexKey); branchIndex == 0 {
+		return err
+	}
+	return s.ScanUnrecorded(publicKey, func(entry *Entry) error {
+		if entry.LedgerIndex < ledgerIndex {
+			t.batch.Delete(buildUnrecordedKey(entry))
+		}
+		return nil
+	})
+}
+
 // deleteUnrecorded drops a key's unrecorded shares. Callers have seen the ledger's own generation deal a reshare.
 func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
 	if !t.tables.hasUnrecorded {

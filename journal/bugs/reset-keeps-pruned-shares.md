@@ -1,0 +1,29 @@
+# A reset takes the shares of pruned generations for lost ones
+
+## Found by
+
+A model that tested [the fix of superseded shares](reset-deletes-superseded-shares.md) on real processes, before its release.
+
+## Symptom
+
+A last resort lost no key or reshare. The backup that followed it pruned earlier generations, and then the operators reset. All 40 warned that they held shares which the ledger had lost. One that retired kept its epoch secret, and was told to keep its key file.
+
+## Cause
+
+A reset makes every superseded share an unrecorded one, and only the replay of its own outcome deleted it. A pruned generation has no outcome.
+
+## Fix
+
+After the replay, an operator already asks two replicas for the current generation of each key with an unrecorded reshare. It now deletes that key's unrecorded shares below the lower of the two ledger indices, because the ledger has reshared the key since. Generation 0 is never pruned, so no further key is looked up.
+
+## Test
+
+`TestResetDropsTheSharesOfPrunedGenerationsOnly` fails without the fix. The script passes.
+
+## Cost
+
+One scan of the key's unrecorded shares per lookup.
+
+## What remains
+
+After a fork without a last resort, the operator keeps such a share until the key's next reshare (`TestKnownIssueResetAfterAForkKeepsPrunedShares`). Both replicas may then answer from the other branch, and the deletion would take the earlier shares of a lost key. A proof that their outcome is in the pinned ledger would permit it. There was no time for that.
