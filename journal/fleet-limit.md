@@ -49,3 +49,20 @@ These runs of the flood had 22 cores of a shared machine, one each.
 | Working off a backlog: the same | 161; 108 | | 166; 110 |
 
 The rows contradict each other. In the first, 4 to 6 cores were idle, so we blamed the earlier controller's [low limit](cpu-per-operation.md#the-slow-runs-of-worst-cost), and did not confirm that. In the profiles of the second, only the share store's syncs grew clearly, from 2.8 to 3.9% of the operators' time. We chose 200 ms by those.
+
+## The last runs
+
+Machines C ran 65bdefe4 and dbe2ef61 alternately. The latter had [the cheaper adversary](operator-overhead.md) of ef2e3b1d too, which is no gain of the product. [Scaling](../docs/scaling.md#with-workers) has the results.
+
+- **The rate is 1.4, 1.6 and 1.7 times that of the next run of dbe2ef61,** at 579, 471 and 399 keys a second. The machines became slower throughout, which favors the earlier run of each pair. Against the *previous* run of dbe2ef61, the ratios are 1.16 and 1.36. So the gain is about 1.4.
+- **The p99 at 70% is no better,** and worse in two pairs, at about 1.5 times the load. The receipts and the [extended waits](extended-waits.md) both add to it. We did not trace it.
+- **As many dealers are left out as before,** 0.16 to 0.28% of the seats. That figure includes the faulty members. On machines B, it was below 0.01% with both builds.
+- **The run with power losses kept every key and share,** also after the repair. It had its data on a loop device, which had cost a quarter of the rate on machines A. So its 230 reshares a second are not comparable with the 346 to 412 of b3f48875, and dbe2ef61 did not repeat it. After the ten pool machines, the rate fell to 174, and the queue made requests wait for up to 20 s.
+
+b3f48875 had also measured these, which we did not repeat: at 70% of the load, the slowest request after the same kills took 2.1 to 4.4 s; and 10 and 25 workers gave 238 and 549 keys a second.
+
+## What stands in the way
+
+1. **Admission follows the slowest machine.** In the third run, the rate had reached 664 a second when the leader counted 175 stalled runners in 8 s. The limit fell from 412 to 64, and the rate to 166, while four replicas were a third to a half idle. We did not find which machine caused that. A [replacement of the controller](admission-goodput.md) was no better overall.
+2. **A starved follower still gets most of its share.** In that run it lost 47% to other guests, and ran 1,825 sessions where the others ran 2,177 to 2,387. A key needs two replicas, so more than a third wait for that one.
+3. **The replicas would be full at about 700 a second** on such machines, as the fixed limit on machines B shows. They take 1.4 to 2.1 ms per key, where loopback gives [1.0 to 1.1](record-copies.md), and the tunnel takes another 0.35 to 0.55 cores. A follower still handles 3,300 to 4,300 packets a second. The record still has 14 KB, of which each follower sends a copy to its worker for the outcomes.
