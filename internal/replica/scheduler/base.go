@@ -38,6 +38,10 @@ const (
 	lowPercent, jumpFactor = 50, 2.5
 	// Above a mean utilization of saturationPercent, no higher limit can gain much.
 	saturationPercent = 90
+	// A cluster has spare capacity while nothing waits, and the lateness is below spareFactor times the least goal. For
+	// onsetDuration after that, a limit that follows from the rate does not fall, and no probe starts: keys cost several
+	// times as much until the dealers have pads for newly slow members.
+	spareFactor, onsetDuration = 0.5, 6 * time.Second
 	// meanReportCount is the number of load reports in the mean utilization.
 	meanReportCount = 5
 )
@@ -86,6 +90,12 @@ type baseEstimator struct {
 	// lastPunctual is the sample within the goal that started last. jumpSampleCount counts the last that show a jump.
 	lastPunctual    sample
 	jumpSampleCount int
+	// punctualRate is the load divided by the lateness, over a generation up to lastPunctual. It is zero if cores were
+	// idle beside a backlog, which shows a hidden bottleneck.
+	punctualRate float64
+	// onsetEndTime is onsetDuration after the cluster last had spare capacity, and onsetCapacity that of then.
+	onsetEndTime  time.Duration
+	onsetCapacity float64
 }
 
 func (e *baseEstimator) recordUtilization(percent int) {
@@ -148,6 +158,7 @@ func (e *baseEstimator) setBase(lateness, load float64) {
 func (e *baseEstimator) detectJump(s sample) bool {
 	if s.lateness <= e.getGoal() && s.startTime >= e.lastPunctual.startTime {
 		e.lastPunctual = s
+		e.recordPunctualRate(s)
 	}
 	isOvertaken := s.startTime < e.lastPunctual.startTime
 	hasLoadRisen := s.hasBacklog && e.lastPunctual.hasBacklog && s.startLoad > queueFactor*e.lastPunctual.startLoad
@@ -159,7 +170,17 @@ func (e *baseEstimator) detectJump(s sample) bool {
 	}
 	e.setBase(s.lateness, s.startLoad)
 	e.base.isJump, e.base.jumpTime, e.probe, e.recent.sampleCount = true, e.lastPunctual.endTime, nil, 0
+	e.recent.completed = latenessMoments{s.lateness, s.lateness * s.lateness} // The pacing needs it at once.
 	return true
+}
+
+func (e *baseEstimator) recordPunctualRate(s sample) {
+	if s.hasBacklog && e.meanPercent < idlePercent {
+		e.punctualRate = 0
+		return
+	}
+	rate := s.startLoad / max(s.lateness, e.recent.completed.first, minLateness)
+	e.punctualRate += min(s.weight/s.startLoad, 1.0/minSampleCount) * (rate - e.punctualRate)
 }
 
 // recordSample returns the recent lateness. capacity is the weight that may run.
@@ -174,6 +195,10 @@ func (e *baseEstimator) recordSample(s sample, capacity float64) (lateness float
 	}
 	e.recent.addSample(min(s.lateness, maxSampleFactor*max(e.getGoal(), lateness)), windowSize)
 	lateness = e.recent.getLateness()
+	isSizedByRate := e.punctualRate*e.getLeastGoal() > max(capacity/2, InitialLimit)
+	if !s.hasBacklog && e.sustained < spareFactor*e.getLeastGoal() && isSizedByRate {
+		e.onsetEndTime, e.onsetCapacity = s.endTime+onsetDuration, capacity
+	}
 	share := s.weight / capacity
 	e.base.age += share
 	if e.probe == nil {
@@ -208,7 +233,7 @@ func (e *baseEstimator) renewBase(s sample, capacity float64) bool {
 		e.base.age = baseLifetime / 2 // Its load is far below that of a large cluster.
 	case isDemandMet:
 		e.setBase(e.sustained, max(s.startLoad, s.endLoad))
-	case s.hasBacklog && e.recent.isSettled() && e.isProbeDue(capacity):
+	case s.hasBacklog && e.recent.isSettled() && s.endTime >= e.onsetEndTime && e.isProbeDue(capacity):
 		e.probe = &probe{remainingWeight: max(probeGenerationCount*capacity/2, 2*minSampleCount*s.weight),
 			earlierWeight: capacity, startLateness: e.sustained,
 			startRate: s.startLoad / min(e.recent.getLateness(), queueFactor*e.sustained)}

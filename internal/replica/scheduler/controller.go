@@ -63,6 +63,8 @@ type controller struct {
 	safeLimit float64
 	// punctualTime is the number of target durations since it last did.
 	punctualTime float64
+	// jump is meaningful while base.isJump is set.
+	jump jump
 }
 
 // getCapacity returns the weight that may run now.
@@ -71,8 +73,10 @@ func (c *controller) getCapacity() float64 { return c.limit * c.capacityFactor *
 func (c *controller) addSample(s sample) {
 	if c.detectJump(s) {
 		c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
-		c.safeLimit = 0
+		c.safeLimit, c.jump = 0, jump{detectionTime: s.endTime, earlierLimit: c.limit, earlierRate: c.punctualRate,
+			isRising: true}
 	}
+	c.followJump(s)
 	if s.startTime < c.base.jumpTime {
 		return
 	}
@@ -113,7 +117,13 @@ func (c *controller) adjustLimit(s sample, lateness, share float64) {
 		rise = min(rise, minCautiousRise+cautiousRiseStep*c.punctualTime)
 	}
 	gain := min(max(c.computeGain(s, lateness, headroomGain), minGain), maxGain, rise*max(lateness, minRiseLateness))
+	if c.base.isJump && startLimit < jumpLoadFactor*min(c.jump.limit, c.limit) {
+		gain = min(gain, 0)
+	}
 	lowestLimit := min(c.limit, startLimit*min(max(goal/lateness, minLoadFactor), maxLoadFactor))
+	if s.endTime < c.onsetEndTime {
+		lowestLimit = max(lowestLimit, min(c.limit, c.onsetCapacity/c.capacityFactor))
+	}
 	c.setLimit(max(c.limit*math.Exp(share*gain), lowestLimit))
 }
 
@@ -133,6 +143,9 @@ func (c *controller) computeGain(s sample, lateness, headroomGain float64) float
 		gain = min(gain, 0)
 	}
 	switch percent := c.getPercent(); {
+	case c.base.isJump && c.meanPercent > BusyPercent: // The delay may have ended, and the base hide a long queue.
+		saturation := min((c.meanPercent-BusyPercent)/(saturationPercent-BusyPercent), 1)
+		return busyGainFactor * min(gain, math.Log(c.getLeastGoal()/lateness)*saturation)
 	case c.base.hasIdleCores && percent > targetPercent: // The work fills the cores, so it needs no queue.
 		saturation := (percent - targetPercent) / (100 - targetPercent)
 		return busyGainFactor * min(gain, math.Log(c.getLeastGoal()/lateness)*saturation)

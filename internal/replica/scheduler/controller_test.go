@@ -139,6 +139,33 @@ func TestSlowDisksKeepMostOfTheRateFromTheirOnset(t *testing.T) {
 	})
 }
 
+// runVerySlowDisks makes a session of 250 ms take 3.5 s, as two syncs of 200 ms per commit do. It returns the workload
+// without that delay.
+func (m *model) runVerySlowDisks() (result, workload) {
+	w := newWorkload(32, job{sessionCost, 75 * time.Millisecond, 150 * time.Millisecond}).addTenants()
+	w.speedSpread = 0.2
+	m.runWorkload(w, 12*time.Second)
+	slow := w
+	slow.extraDelay, slow.delayPerRequest = 3100*time.Millisecond, 800*time.Microsecond
+	return m.runWorkload(slow, 30*time.Second), w
+}
+
+func TestVerySlowDisksKeepMostOfTheRateFromTheirOnset(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		r, _ := m.runVerySlowDisks()
+		requireResult(t, r, 0.55, r.durations["large"], 6*time.Second)
+	})
+}
+
+func TestEndOfSlowDisksLeavesNoLongQueue(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		_, w := m.runVerySlowDisks()
+		m.runWorkload(w, 5*time.Second)
+		r := m.runWorkload(w, 5*time.Second)
+		requireResult(t, r, 0.7, r.durations["large"], time.Second)
+	})
+}
+
 func TestSlowDisksBesideOtherProgramsDoNotCollapseTheLimit(t *testing.T) {
 	runSeeds(t, "seed", func(t *testing.T, m *model) {
 		w := newWorkload(32, slowDiskJob)
@@ -277,6 +304,15 @@ func TestLimitHasRoomForASuddenDelayAtTheCurrentRate(t *testing.T) {
 	runSeeds(t, "seed", func(t *testing.T, m *model) {
 		if p99 := findP99(m.runSlowMembers(150 * time.Millisecond)); p99 > 2*time.Second {
 			t.Errorf("the p99 is %v, expected at most 2s", p99)
+		}
+	})
+}
+
+// Sessions cost a quarter more than the cores supply, for 3 s.
+func TestLimitOutlastsABriefRiseOfTheCost(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		if p99 := findP99(m.runSlowMembers(270 * time.Millisecond)); p99 > 2500*time.Millisecond {
+			t.Errorf("the p99 is %v, expected at most 2.5s", p99)
 		}
 	})
 }

@@ -296,6 +296,13 @@ func (p *Permit) markOverdue() {
 // IsQueued reports whether the permit still waits. Like the methods below, it accepts a nil or an ended permit.
 func (p *Permit) IsQueued() bool { return p != nil && p.state == stateQueued }
 
+// RecordCommit must be called when the record that opens the permit's session has been committed.
+func (p *Permit) RecordCommit() {
+	if p != nil && p.state >= stateRunning {
+		p.limiter.controller.recordCommit(p.computeLateness(p.limiter.computeTransitTime()))
+	}
+}
+
 // Release ends a permit whose work is complete. The duration of a started one adjusts the limit.
 func (p *Permit) Release() {
 	if p != nil && p.state >= stateRunning {

@@ -57,6 +57,9 @@ const retransmitTimeout = 2 * time.Second
 
 const maxPause = 400 * time.Millisecond
 
+// commitCount commits in sequence share workload.extraDelay.
+const commitCount = 6
+
 func newWorkload(coreCount int, j job) workload {
 	return workload{coreCount: coreCount, sources: []source{{job: j, flow: "large"}}}
 }
@@ -69,10 +72,10 @@ func (w workload) addSource(s source) workload {
 
 type modelRequest struct {
 	source
-	permit             *Permit
-	arrivalTime        time.Duration
-	cpuLeft, delayLeft time.Duration
-	isSecondHalf       bool
+	permit                    *Permit
+	arrivalTime               time.Duration
+	cpuLeft, delayLeft        time.Duration
+	isSecondHalf, isCommitted bool
 	// slowWorkLeft is the number of requests' work that the slow machine has yet to do for this one.
 	slowWorkLeft float64
 }
@@ -198,6 +201,10 @@ func (m *model) advanceRequests(w workload) (completed []*modelRequest) {
 	slowWork := w.slowMachine.maxRate * w.slowMachine.requestFraction * (1 - m.slowMachineSlowdown) * modelStep.Seconds()
 	extraDelay := w.extraDelay + w.delayPerRequest*time.Duration(len(m.running))
 	m.running = slices.DeleteFunc(m.running, func(request *modelRequest) bool {
+		if !request.isCommitted && m.loop.Now()-request.permit.startTime >= w.extraDelay/commitCount {
+			request.isCommitted = true
+			request.permit.RecordCommit()
+		}
 		if request.cpuLeft > 0 {
 			usedCoreCount := min(w.coreCount, 8*runnableCount)
 			slice := min(modelStep*time.Duration(usedCoreCount)/time.Duration(runnableCount), request.cpuLeft)

@@ -129,6 +129,7 @@ func (m *manager) startSession(opened *state.Session, isResumed bool) {
 	s := &session{opened: opened, request: r, startTime: m.Now(), isResumed: isResumed}
 	r.session, m.sessions[opened.ID] = s, s
 	m.RecordMetric(peakOpenSessionsMetric, len(m.sessions))
+	r.permit.RecordCommit()
 	if opened.Version < protocol.LatestVersion {
 		m.abortSession(s, "the protocol version has changed")
 		return
