@@ -65,6 +65,8 @@ type controller struct {
 	punctualTime float64
 	// jump is meaningful while base.isJump is set.
 	jump jump
+	// commitLateness is the last argument of recordCommit.
+	commitLateness float64
 }
 
 // getCapacity returns the weight that may run now.

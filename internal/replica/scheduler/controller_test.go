@@ -166,6 +166,19 @@ func TestEndOfSlowDisksLeavesNoLongQueue(t *testing.T) {
 	})
 }
 
+// As with slow disks, all sessions become late beside idle cores. Only the commits stay fast.
+func TestSuddenSlowMachineIsNotTakenForSlowDisks(t *testing.T) {
+	runSeeds(t, "seed", func(t *testing.T, m *model) {
+		w := newWorkload(32, job{sessionCost, 75 * time.Millisecond, 150 * time.Millisecond}).addTenants()
+		w.speedSpread = 0.2
+		m.runWorkload(w, 12*time.Second)
+		w.slowMachine = slowMachine{requestFraction: 1, maxRate: 100}
+		if r := m.runWorkload(w, 30*time.Second); r.maxRunningCount > MaxLimit/2 {
+			t.Errorf("%d sessions ran at once, expected at most %d", r.maxRunningCount, MaxLimit/2)
+		}
+	})
+}
+
 func TestSlowDisksBesideOtherProgramsDoNotCollapseTheLimit(t *testing.T) {
 	runSeeds(t, "seed", func(t *testing.T, m *model) {
 		w := newWorkload(32, slowDiskJob)
