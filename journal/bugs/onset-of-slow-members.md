@@ -38,3 +38,7 @@ The first 2 s of encryptions remain, because dealers order nothing until they la
 ## Cost
 
 A new pool computes its first quarter of pads at once.
+
+## Later
+
+The limit [no longer falls, and no probe starts,](../scenarios-after-speed.md#slow-machine) in the first 6 s. `TestLimitOutlastsABriefRiseOfTheCost` covers that.
