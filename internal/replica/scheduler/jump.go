@@ -39,8 +39,8 @@ func (c *controller) followJump(s sample) {
 	}
 }
 
-// recordCommit takes the duration of a session's first commit, divided by its target. It restores the earlier limit once
-// slow disks are fast again. No sample would show that, because the sessions then queue for processors as long.
+// recordCommit takes the duration of a session's first commit, divided by its target. It restores the earlier limit
+// once slow disks are fast again. No sample shows that, because the sessions then queue for processors as long.
 func (c *controller) recordCommit(lateness float64) {
 	c.commitLateness = lateness
 	switch j := &c.jump; {
