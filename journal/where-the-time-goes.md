@@ -217,7 +217,42 @@ One machine cannot show whether two-core replicas reach 1,000 keys a second, whe
 
 The first column is of a pool that had exchanged its pads, unlike in the previous table.
 
-## What stands in the way
+## `worst-cost` on one machine
+
+All roles shared 32 cores, with 256 outstanding creates. Each column is one run, traced from its 20th second. Tracing costs about a quarter of the rate. The limit is 500 keys a second: 32 cores at the 63 ms of the least work.
+
+| | 69e17184, three variants | After the speed work (cb9141bd), six variants |
+|---|---|---|
+| Keys traced | 1,022 | 857 |
+| **Result while traced; without tracing; limit** | **102 a second; 140; 500** | **107 a second; see below; 500** |
+| CPU ms per key while traced | 244 | 163 |
+| *Half; 90%; all of the machines had finished, in ms, for the typical key (for the slowest 1%)* | | |
+| The session is assigned | 2,280 (3,755) | 747 (4,272) |
+| Dealings arrived | 2,285; 2,628; 2,631 (4,186) | 758; 923; 923 (4,506) |
+| Acknowledgements arrived | 2,485; 2,492; 2,494 (4,039) | 865; 868; 872 (4,338) |
+| Justifications arrived | 2,523; 2,640; 2,689 (4,313) | 879; 881; 881 (4,373) |
+| The leader has the record | 2,727 (4,250) | 1,124 (4,596) |
+| *The critical path, in mean ms, for the fastest 90% (for the slowest 1%)* | | |
+| Computing | 17 (18) | 19 (11) |
+| Sending | 89 (85) | 47 (25) |
+| On disk | 9 (7) | 13 (8) |
+| Waiting for a core or an event loop | 63 (89) | 44 (11) |
+| Waiting for timers | 786 (1,651) | 743 (425) |
+| Waiting for admission or other keys | 1,023 (2,839) | 691 (4,237) |
+| The machine's time, in percent: user; kernel; I/O wait; idle | 59; 17; 4; 20 | 58; 16; 6; 21 |
+| Per key: updates and their KB; acknowledgements; requests to the verifier; late headers | 98, 1,436; 130; 9.3; 67 | 79, 799; 55; 1.1; 0 |
+| Why the last were last | Admission, and the runner's timers | Admission: the busiest tenant's queue |
+
+The first column said that the machine was busy with work that the liars caused, and that admission left a fifth of it idle. So we [bounded that work](liars-work.md), and made the [arithmetic](flood-arithmetic.md), the [operators](operator-overhead.md) and the [replicas](record-copies.md) cheaper. The second shows that [admission](admission-goodput.md) still leaves as much idle in a new cluster. The timeline ends at the certified key, and omits the wait for the members' receipts.
+
+[Performance](../docs/performance.md#throughput) has the untraced runs. The long ones are of 1fa6ba6a, which precedes the [last changes of admission](scenarios-after-speed.md), and the short ones of those changes. Their baseline is dbe2ef61 with the adversary of ef2e3b1d.
+
+- **The flood is at 1.26 to 1.35 times, and not 1.4.** It takes 73 ms per key on 26.6 busy cores, and this machine's utilization ends near 86%, which we have not traced. No remaining part of the arithmetic is [worth 1 ms](flood-arithmetic.md). With 256 outstanding creates that take 0.7 s, the closed loop itself also ends at about 370 a second.
+- **`worst-cost` is at 1.87 to 2.8 times,** against harder variants. [What they still cause](liars-work.md#what-stands-in-the-way) is mostly work that a real victim or a restarted dealer needs too.
+
+[fleet-limit](fleet-limit.md) has the later runs of the fleet.
+
+## What stood in the way at b3f48875
 
 1. **The replicas are the busiest role,** at 61 to 76% of their cores for 678 keys a second, besides up to 8% for other guests. Full replicas would give about 820. No part dominates:
 
