@@ -245,7 +245,7 @@ All roles shared 32 cores, with 256 outstanding creates. Each column is one run,
 
 The first column said that the machine was busy with work that the liars caused, and that admission left a fifth of it idle. So we [bounded that work](liars-work.md), and made the [arithmetic](flood-arithmetic.md), the [operators](operator-overhead.md) and the [replicas](record-copies.md) cheaper. The second shows that [admission](admission-goodput.md) still leaves as much idle in a new cluster. The timeline ends at the certified key, and omits the wait for the members' receipts.
 
-[Performance](../docs/performance.md#throughput) has the untraced runs. The long ones are of 1fa6ba6a, which precedes the [last changes of admission](scenarios-after-speed.md). Their baseline is dbe2ef61 with the adversary of ef2e3b1d.
+[Performance](../docs/performance.md#throughput) has the untraced runs. The long ones are of 1fa6ba6a, which precedes the [last changes of admission](scenarios-after-speed.md), and the short ones and the bursts of 129b5490, which has them. With only the three earlier variants, three more short runs gave 164, 246 and 189 keys a second at 137, 105 and 122 ms, so a short run varies more with admission than with the variants. The baseline is dbe2ef61 with the adversary of ef2e3b1d.
 
 - **The flood is at 1.26 to 1.35 times, and not 1.4.** It takes 73 ms per key on 26.6 busy cores, and this machine's utilization ends near 86%, which we have not traced. No remaining part of the arithmetic is [worth 1 ms](flood-arithmetic.md). With 256 outstanding creates that take 0.7 s, the closed loop itself also ends at about 370 a second.
 - **`worst-cost` is at 1.87 to 2.8 times,** against harder variants. [What they still cause](liars-work.md#what-stands-in-the-way) is mostly work that a real victim or a restarted dealer needs too.
