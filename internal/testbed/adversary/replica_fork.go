@@ -61,7 +61,7 @@ func (r *Replica) rewriteForOtherBranch(follower signature.PublicKey, sent messa
 		}
 		for offset := range decoded.entries {
 			if decoded.index+1+uint64(offset) >= r.forkIndex {
-				decoded.entries[offset].data = changeCommandTime(decoded.entries[offset].data)
+				decoded.entries[offset].data = r.changeCommandTime(decoded.entries[offset].data)
 			}
 		}
 		return &message.Replication{Payload: wire.Encode(&decoded)}
@@ -69,12 +69,14 @@ func (r *Replica) rewriteForOtherBranch(follower signature.PublicKey, sent messa
 	return sent
 }
 
-func changeCommandTime(entry []byte) []byte {
+func (r *Replica) changeCommandTime(entry []byte) []byte {
 	var command state.Command
 	if len(entry) == 0 || entry[0] != commandKind || wire.Decode(entry[1:], &command) != nil {
 		return entry
 	}
 	command.Time++
+	r.Coalition.ReportEvent(cheat.Event{Time: r.Coalition.GetTime(), Stage: cheat.StageInjected, Node: r.Name,
+		Behavior: cheat.LyingReplica, Attack: cheat.ForkRecordAttack, Record: wire.Encode(&command.Record)})
 	return wire.Append([]byte{commandKind}, &command)
 }
 

@@ -192,6 +192,7 @@ func (s *simulation) requestRead(replica *node, done func(*ledger.View, error)) 
 			p.releaseOutput(outputRead, func(view *ledger.View, err error) {
 				if err == nil {
 					s.result.Reads++
+					p.hasServedRead = true
 					s.history.acknowledgeView(view)
 					if staleErr != nil {
 						s.reportViolation(fmt.Errorf("linearizable read from %s: %w", replica.name, staleErr))

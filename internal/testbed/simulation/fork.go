@@ -58,15 +58,21 @@ func (s *simulation) startFork() {
 	})
 }
 
-// hasCopiedForkedEntry reports whether the first entry of view from startIndex that differs from the history is the one
-// that the lying replica gave its two victims. Both forms have the same Raft term and index, so a replica that lags
-// copies either from a peer. Any other difference is a violation, as is every difference after a recovery.
+// hasCopiedForkedEntry reports whether the first entry of view from startIndex that the history lacks is one that the
+// lying replica gave its two victims. Both forms have the same Raft term and index, so a replica that lags copies
+// either from a peer, also before the history has the original. Any other difference is a violation, as is every
+// difference after a recovery.
 func (s *simulation) hasCopiedForkedEntry(view *ledger.View, startIndex uint64) bool {
 	if s.attackCounts[cheat.ForkAttack] == 0 || s.recoveryCount > 0 {
 		return false
 	}
-	for index := startIndex; index < min(view.Size, uint64(len(s.history.entries))); index++ {
-		if entry := protocoltest.Require(view.GetEntryOrStub(index)); !log.HaveSameHash(entry, s.history.entries[index]) {
+	for index := startIndex; index < view.Size; index++ {
+		entry := protocoltest.Require(view.GetEntryOrStub(index))
+		if index >= uint64(len(s.history.entries)) {
+			if s.forkedRecords[string(entry)] {
+				return true
+			}
+		} else if !log.HaveSameHash(entry, s.history.entries[index]) {
 			return isForkedEntry(entry, s.history.entries[index])
 		}
 	}

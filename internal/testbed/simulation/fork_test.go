@@ -64,6 +64,23 @@ func TestCheckAcceptsAForkedEntryThatAReplicaCopiesFromAVictim(t *testing.T) {
 	}
 }
 
+// The lying replica is the only one with the original entry, and the history gets that only after the others' copy.
+func TestCheckDoesNotTakeACopiedForkForTheHistory(t *testing.T) {
+	t.Parallel()
+	s, lagging := forkWithLaggingFollowers(t)
+	liar, original := s.findLyingReplica(), s.history.view
+	s.history.entries, liar.hasOtherLedger = s.history.entries[:s.loadView(lagging[0]).Size], true
+	if err := s.restartAllReplicas(); err != nil {
+		t.Fatal(err)
+	}
+	if !lagging[0].hasOtherLedger || !lagging[1].hasOtherLedger {
+		t.Error("a lagging replica follows the history, expected that both have copied the other branch")
+	}
+	if err := s.history.compareEntries(original, 0); err != nil {
+		t.Errorf("the history refuses the original ledger: %v", err)
+	}
+}
+
 func TestCheckDetectsAnyOtherDifferenceDuringAFork(t *testing.T) {
 	t.Parallel()
 	for name, changeHistory := range map[string]func(*simulation, *node){

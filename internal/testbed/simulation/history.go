@@ -98,6 +98,11 @@ func (s *simulation) continueHistory(view *ledger.View) {
 	if !slices.ContainsFunc(s.branches, func(branch *ledger.View) bool { return hasPrefix(branch, view.Size, root) }) {
 		s.abortRun(fmt.Errorf("no replica has applied the %d restored entries", view.Size))
 	}
+	for _, n := range s.operators {
+		if view.Size < n.returnSize {
+			n.returnSize = 0
+		}
+	}
 	h := &s.history
 	h.entries, h.verdicts, h.view = nil, nil, view
 	s.reportViolation(errors.Join(h.compareEntries(view, 0), s.checkVerdicts(view), h.acknowledged.checkView(view)))

@@ -1,15 +1,6 @@
 package simulation
 
-import (
-	"strings"
-	"testing"
-	"time"
-
-	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
-)
+import "testing"
 
 // Each seed once reported a violation, which the file of its name in journal/bugs explains.
 func TestSeedsOfFixedBugsKeepPromises(t *testing.T) {
@@ -55,27 +46,4 @@ func TestEarlierFalseSignatureDoesNotPreventAFork(t *testing.T) {
 				result.Forks)
 		}
 	}
-}
-
-// The history gets the forked form of an entry, as if a replica that had copied that form had applied it first.
-func TestKnownIssueCheckTakesACopiedForkForTheHistory(t *testing.T) {
-	s := newHonestSimulation(t)
-	s.clock.Schedule(3*time.Second, func() {
-		var forked record.Record
-		index := len(s.history.entries) - 1
-		if err := wire.Decode(s.history.entries[index], &forked); err != nil {
-			t.Fatal(err)
-		}
-		forked.Time++
-		s.history.entries[index] = wire.Encode(&forked)
-		s.attackCounts[cheat.ForkAttack]++
-		s.referees[0].process.checkedSize = 0
-	})
-	knownissue.Bug{Name: "simulation-takes-copied-fork-for-history"}.ExpectFailure(t, func() error {
-		violation := s.runToCompletion().Violation
-		if violation != nil && !strings.Contains(violation.Error(), "differs from the one that was applied first") {
-			t.Errorf("the run has another violation: %v", violation)
-		}
-		return violation
-	})
 }

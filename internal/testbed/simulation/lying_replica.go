@@ -54,6 +54,9 @@ func (s *simulation) recordAttack(event cheat.Event) {
 	s.result.Attacks++
 	s.attackCounts[event.Attack]++
 	s.reportViolation(event.CheckFailure())
+	if event.Attack == cheat.ForkRecordAttack {
+		s.forkedRecords[string(event.Record)] = true
+	}
 	for _, n := range s.referees {
 		if event.Attack == cheat.StaleReadAttack && slices.Contains(event.Victims, n.name) {
 			n.staleReadTime = s.clock.Now()

@@ -44,9 +44,9 @@ func (s *simulation) scheduleUpgrade() {
 	}
 }
 
-// waitForUpgrade returns once the selection is acknowledged. No restore can prove an earlier ledger complete.
+// waitForUpgrade returns once the ledger has witnesses. No restore can prove an earlier ledger complete.
 func (s *simulation) waitForUpgrade() {
-	if s.isUpgraded() {
+	if s.genesis.ProtocolVersion < protocol.Version6 {
 		s.waitUntil("the upgrade is acknowledged", func() error {
 			if !s.hasSelectedVersion {
 				return errors.New("the selection is pending")
@@ -111,14 +111,14 @@ func (s *simulation) hideWitnessStores(absent []*node) (restoreDisks func()) {
 }
 
 // monitorDeletedStores follows the remedy that replicas name after three of them have restarted beside too many emptied
-// stores. While three have confirmed their ledgers, they must not need that.
+// stores. While three have confirmed their ledgers, or served a read since their start, they must not need that.
 func (s *simulation) monitorDeletedStores() {
 	s.clock.Schedule(storeReturnInterval, s.monitorDeletedStores)
 	confirmedCount, isWaiting := 0, false
 	for _, n := range s.referees {
 		switch p := n.process; {
 		case p == nil || n.isCheater:
-		case p.hasConfirmedLedger:
+		case p.hasConfirmedLedger || p.hasServedRead:
 			confirmedCount++
 		default:
 			isWaiting = isWaiting || strings.Contains(fmt.Sprint(p.referee.GetStatus().Problems), "have lost their stores")

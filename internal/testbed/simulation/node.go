@@ -101,6 +101,8 @@ type node struct {
 	returnTime time.Duration
 	// absenceDuration is how long a pool change has kept this operator down while the others could witness.
 	absenceDuration time.Duration
+	// returnSize is the size of a ledger that has this operator's return from that absence, or 0.
+	returnSize uint64
 }
 
 func (n *node) readKeyFile() *identity.KeyFile {

@@ -87,15 +87,7 @@ func (s *simulation) runPoolOutage() {
 	s.resumeNodes(correct...)
 	s.requireService("the referee serves after the outage of the pool")
 	s.resumeNodes(faulty...)
-	s.waitUntil("no honest operator is lost", func() error {
-		for _, operator := range s.history.view.Registry.Operators {
-			if n := s.findOperator(operator.SigningKey); !n.isCheater && !operator.IsRemoved() &&
-				operator.Availability != record.AvailabilityOnline {
-				return fmt.Errorf("%s is %v", n.name, operator.Availability)
-			}
-		}
-		return nil
-	})
+	s.waitForReturns()
 }
 
 // advanceOutage advances the clock. That counts toward the loss of the stopped operators if enough others run for a
@@ -110,8 +102,27 @@ func (s *simulation) advanceOutage(duration time.Duration) {
 	s.advanceBy(duration)
 }
 
-// mayBeLost reports whether the operator has been down for about lostAfter while others could witness.
-func (n *node) mayBeLost() bool { return n.absenceDuration >= lostAfter-lossMargin }
+// mayBeLost reports whether the operator has been down for about lostAfter while others could witness, and a ledger of
+// size entries can lack its return.
+func (n *node) mayBeLost(size uint64) bool {
+	return n.absenceDuration >= lostAfter-lossMargin && (n.returnSize == 0 || size < n.returnSize)
+}
+
+// waitForReturns waits until no honest operator is offline or lost. No later entry may rely on their absence.
+func (s *simulation) waitForReturns() {
+	s.waitUntil("no honest operator is lost", func() error {
+		for _, operator := range s.history.view.Registry.Operators {
+			if n := s.findOperator(operator.SigningKey); !n.isCheater && !operator.IsRemoved() &&
+				operator.Availability != record.AvailabilityOnline {
+				return fmt.Errorf("%s is %v", n.name, operator.Availability)
+			}
+		}
+		return nil
+	})
+	for _, n := range s.operators {
+		n.returnSize = s.history.view.Size
+	}
+}
 
 // requireService waits until the referee has acknowledged a new record.
 func (s *simulation) requireService(description string) {
@@ -228,7 +239,7 @@ func (s *simulation) checkOperatorStates(view *ledger.View) (err error) {
 	for _, operator := range view.Registry.Operators {
 		n := s.findOperator(operator.SigningKey)
 		if !n.isCheater && (operator.Status != state.StatusActive && !n.isRetiring ||
-			operator.Availability == record.AvailabilityLost && !n.mayBeLost()) {
+			operator.Availability == record.AvailabilityLost && !n.mayBeLost(view.Size)) {
 			err = errors.Join(err, fmt.Errorf("honest operator %s is %v and %v", operator.Name, operator.Status,
 				operator.Availability))
 		}

@@ -49,6 +49,8 @@ type process struct {
 	offloadCount int
 	// hasConfirmedLedger is set while a replica announces a message.WitnessedPrefix.ConfirmedSize.
 	hasConfirmedLedger bool
+	// hasServedRead is set once a replica has answered a linearizable read.
+	hasServedRead bool
 }
 
 func (p *process) isRunning() bool { return p.node.getEndpoint() == p }

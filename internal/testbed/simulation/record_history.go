@@ -197,8 +197,8 @@ func (s *simulation) checkOpen(view *ledger.View, index uint64, open *record.Ope
 	previous := protocoltest.Require(view.GetKey(session.Previous))
 	for offset, member := range previous.Session.Members {
 		n := s.findOperator(previous.Descriptor.Members[offset].SigningKey)
-		if session.Members[offset].Operator != member.Operator && !n.isCheater && !n.isRetiring && !n.mayBeLost() &&
-			!s.redrawnKeys[string(previous.Record.PublicKey)] {
+		if session.Members[offset].Operator != member.Operator && !n.isCheater && !n.isRetiring &&
+			!n.mayBeLost(index) && !s.redrawnKeys[string(previous.Record.PublicKey)] {
 			return fmt.Errorf("a reshare of vault %v replaces %s without its tenant's request", owner, n.name)
 		}
 	}
