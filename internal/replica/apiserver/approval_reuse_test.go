@@ -2,7 +2,6 @@ package apiserver_test
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // enrollApproversWithVault returns the public key of a vault that needs twoApprovers.
@@ -71,19 +69,4 @@ func TestAPIRefusesApprovalsThatWereUsedBeforeVersion7(t *testing.T) {
 			time.Sleep(11 * time.Hour)
 		}
 	})
-}
-
-func TestKnownIssueApprovalsUnderARepeatedRequestIDStayUnused(t *testing.T) {
-	var violation error
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		publicKey, expiry := s.enrollApproversWithVault(t, protocol.Version7), time.Now().Add(time.Hour)
-		s.fixture.CommitCommand(s.newApprovedCommand(publicKey, 1, expiry))
-		laterExpiry := expiry.Add(time.Second)
-		_, err := s.fixture.GetView().FindRepeatedRequest(s.newApprovedCommand(publicKey, 1, laterExpiry))
-		if err == nil && s.fixture.SubmitCommand(s.newApprovedCommand(publicKey, 2, laterExpiry)).Rejection == nil {
-			violation = errors.New("approvals that were accepted under a repeated request ID get a record under another")
-		}
-	})
-	knownissue.Bug{Name: "approvals-under-repeated-request-id-stay-unused"}.ExpectFailure(t,
-		func() error { return violation })
 }

@@ -48,6 +48,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	54: (*ecdsaOpen)(nil),
 	56: (*approvedRequest)(nil),
 	57: (*epochRequest)(nil),
+	58: (*ConsumeApprovals)(nil),
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
 	62: (*SignedResumption)(nil),

@@ -156,6 +156,20 @@ func (r *SpendingRequest) Transcode(c *wire.Codec) {
 	r.Authorization.Transcode(c)
 }
 
+// ConsumeApprovals uses up the approvals of a request that is signed under an earlier record with its request ID. It
+// authorizes nothing, and exists from protocol version 7.
+type ConsumeApprovals struct {
+	// Request has approvals, and no opening.
+	Request SpendingRequest
+}
+
+// Transcode implements wire.Value.
+func (a *ConsumeApprovals) Transcode(c *wire.Codec) {
+	a.Request.Transcode(c)
+	wire.Pointee(c, &a.Request.Approvals)
+	wire.Uint(c, &a.Request.Approvals.PolicyEpoch)
+}
+
 // ConvictSigner is Convict for an invalid partial signature.
 type ConvictSigner struct {
 	Evidence protocol.SigningEvidence

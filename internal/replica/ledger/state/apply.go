@@ -61,6 +61,8 @@ func prepareMutation(view *View, command *Command) (mutation, error) {
 		return prepareAdvanceEnrollment(view, body)
 	case *record.SpendingRequest:
 		return prepareSpendingRequest(view, body, command)
+	case *record.ConsumeApprovals:
+		return prepareConsumeApprovals(view, &body.Request, command)
 	case *record.RequestClosing:
 		return prepareRequestClosing(view, body, command)
 	case *record.AdvanceClosing:

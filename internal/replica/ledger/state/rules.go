@@ -115,7 +115,8 @@ type Rules struct {
 	OrdersLinksByTime bool
 	// BindsApprovalsToEpoch accepts protocol.SpendingApprovals.PolicyEpoch.
 	BindsApprovalsToEpoch bool
-	// ConsumesApprovals writes table.UsedApprovals, and rejects a second record with the same approvals.
+	// ConsumesApprovals writes table.UsedApprovals, rejects a second record with the same approvals, and accepts
+	// record.ConsumeApprovals.
 	ConsumesApprovals bool
 	// BindsEpochsToRotation requires a record.RotationClaim with each active operator's next epoch after a
 	// record.RotatePool. An operator without an epoch must replace its first one.

@@ -166,22 +166,6 @@ func prepareSpendingRequest(view *View, r *record.SpendingRequest, command *Comm
 	}, nil
 }
 
-// checkUnusedApprovals returns the key of the row that consumes the verified approvals of r, or nil if there is none.
-func checkUnusedApprovals(view *View, r *record.SpendingRequest, enrollment *Enrollment) ([]byte, error) {
-	if r.Approvals == nil || !view.Rules.ConsumesApprovals {
-		return nil, nil
-	}
-	digest := r.Approvals.ComputeUseDigest(view.Genesis.ClusterID, enrollment.Chain.Root.RecoveryKey, &r.Authorization)
-	var usedIndex table.IndexRow
-	key := table.UsedApprovals.NewKey(digest[:])
-	isUsed, err := view.Rows.FindRow(key, &usedIndex)
-	if isUsed && err == nil {
-		return nil, newRejection(ErrInvalid, "the approvals were used at ledger index %d; repeat that record's request ID "+
-			"before its authorization expires, or create and approve a new request", usedIndex)
-	}
-	return key, err
-}
-
 // outlastsRecordedExport reports whether authorization is for an export, and replaces the one that holders fetch.
 // Before version 5, each does.
 func outlastsRecordedExport(view *View, authorization *protocol.Authorization, now record.Timestamp) (bool, error) {

@@ -7,11 +7,13 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	CheckCommand(command *state.Command) error
+	FindApprovalUse(request *record.SpendingRequest) (usedIndex uint64, isUnused bool, err error)
 	FindExportRequest(publicKey []byte) (uint64, error)
 	FindRepeatedRequest(command *state.Command) (uint64, error)
 	FindVaultByPublicKey(publicKey []byte) (*state.Vault, error)

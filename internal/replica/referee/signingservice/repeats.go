@@ -5,6 +5,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 // A request that repeats a recorded request ID is signed under that record. Holders bound the runs of an authorization,
@@ -30,9 +31,41 @@ func (d *dispatcher) commitRequest(request *SignRequest, done func(index uint64,
 			}
 			view, command := d.GetView(), d.NewCommand(request.Record)
 			d.Offload(func() { index, err = view.FindRepeatedRequest(command) }, func() {
-				done(index, machine.ConvertRejection(err))
+				if err != nil {
+					done(0, machine.ConvertRejection(err))
+					return
+				}
+				d.consumeApprovals(request, func(err error) { done(index, err) })
 			})
 		})
+	})
+}
+
+// consumeApprovals calls done once a certified record has used the approvals of a repeated request, if it has any. They
+// can differ from those of its first record.
+func (d *dispatcher) consumeApprovals(request *SignRequest, done func(error)) {
+	certifyUse := func(usedIndex uint64, err error) {
+		if err != nil || usedIndex == 0 {
+			done(machine.ConvertRejection(err))
+			return
+		}
+		d.RequestCertifiedEntry(usedIndex, record.CertificationQuorum,
+			func(_ *record.CertifiedEntry, err error) { done(err) })
+	}
+	usedIndex, isUnused, err := d.GetView().FindApprovalUse(request.Record)
+	if err != nil || !isUnused {
+		certifyUse(usedIndex, err)
+		return
+	}
+	command := d.NewCommand(&record.ConsumeApprovals{Request: *request.Record})
+	command.CallerKey = request.TenantKey
+	d.CheckAndPropose(command, func(index uint64, err error) {
+		if errors.Is(err, state.ErrInvalid) { // A concurrent repetition may have consumed them.
+			if usedIndex, _, findErr := d.GetView().FindApprovalUse(request.Record); findErr == nil && usedIndex > 0 {
+				index, err = usedIndex, nil
+			}
+		}
+		certifyUse(index, err)
 	})
 }
 
