@@ -127,7 +127,7 @@ func (c *Client) enrollFirstLink(
 	root := protocol.ChainRoot{Tenant: status.GetTenant(), SpendingKey: []byte(firstKey), RecoveryKey: signerKey}
 	link := protocol.ChainLink{Sequence: computeLinkSequence(status, new(TrustedChain), recoveryKey, true),
 		SpendingKey: key, Policy: policy}
-	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{protocol.CredentialChain{Root: root}, link})
+	signed, err := c.signLink(ctx, recoveryKey, status, protocol.CredentialChain{Root: root}, link)
 	if err != nil {
 		return nil, err
 	}
@@ -147,8 +147,8 @@ func (c *Client) enrollFirstLink(
 	}
 	trusted, err := c.selectChain(status, signerKey)
 	if err == nil {
-		c.saveSignedLink(trusted, link)
-		status, err = c.activateLink(ctx, trusted, link, signed)
+		c.saveSignedLink(trusted, signed.ChainLink)
+		status, err = c.activateLink(ctx, trusted, 0, signed)
 	}
 	if err != nil {
 		return status, fmt.Errorf("this call has permanently enrolled recovery key %x, but has not confirmed the spending "+

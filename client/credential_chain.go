@@ -165,7 +165,7 @@ func (c *Client) EnrollCredentials(ctx context.Context, enrollment Enrollment) (
 		if err := c.trustActiveChain(status, spendingKey, recoveryKey); err != nil {
 			return nil, err
 		}
-		if _, err := c.submitLink(ctx, convertHighestLink(status)); !errors.Is(err, ErrConflict) {
+		if _, err := c.submitLink(ctx, signedLink{ChainLink: convertHighestLink(status)}); !errors.Is(err, ErrConflict) {
 			return status, err
 		}
 		// The status is stale.
@@ -256,11 +256,11 @@ func convertHighestLink(status *SpendingKeyStatus) protocol.ChainLink {
 }
 
 // submitLink succeeds once link is the highest one and is witnessed. A repeated link adds no record.
-func (c *Client) submitLink(ctx context.Context, link protocol.ChainLink) (precedesRecovery bool, err error) {
+func (c *Client) submitLink(ctx context.Context, link signedLink) (precedesRecovery bool, err error) {
 	response, err := invokeWithRetry(ctx, c.replicas,
 		func(service serviceClient) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
 			return service.ReplaceSpendingKey(ctx, &keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence,
-				SpendingKey: link.SpendingKey, Signature: link.Signature,
+				SpendingKey: link.SpendingKey, Signature: link.Signature, BindingSignature: link.binding,
 				ApprovalPolicy: apilink.EncodeApprovalPolicy(link.Policy)})
 		})
 	return response.GetPrecedesRecovery(), err
@@ -278,8 +278,8 @@ func newSupersededLinkError(status *SpendingKeyStatus) error {
 		"`keyforge spending-key status`, and repeat the request with another new key", status.GetActiveKey())
 }
 
-// ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs once, and
-// may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
+// ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs the link
+// and its binding, and may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // It keeps the tenant's approvers: its link never outranks one of EnrollApprovers that the referee did not report.
 // It ends with ConfirmLink. It fails with ErrConflict if another link takes effect while recoveryKey signs, or if this
 // host has had a link signed that lets spendingKey sign with fewer approvals, even one that never took effect.
@@ -350,7 +350,7 @@ func (c *Client) extendChain(
 	}
 	if showsLink(status, &link) && link.Sequence >= trusted.PolicySequence {
 		// After a rejection the status may be stale, which must not keep a leaked key active.
-		if precedesRecovery, err := c.submitLink(ctx, current); err == nil && !precedesRecovery {
+		if precedesRecovery, err := c.submitLink(ctx, signedLink{ChainLink: current}); err == nil && !precedesRecovery {
 			return c.confirmActiveLink(ctx, trusted, status)
 		} else if err != nil && !errors.Is(err, ErrConflict) {
 			return nil, err
@@ -360,14 +360,14 @@ func (c *Client) extendChain(
 		return nil, newConflictError("%v", err)
 	}
 	link.Sequence = computeLinkSequence(status, trusted, recoveryKey, stated != nil)
-	signed, err := c.signStatement(ctx, recoveryKey, &linkStatement{Chain: chain, Link: link})
+	signed, err := c.signLink(ctx, recoveryKey, status, chain, link)
 	if err != nil {
 		return nil, err
 	}
-	c.saveSignedLink(trusted, link)
-	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline {
-		// The referee orders links by their times, which this host's clock may have advanced. A failed or blocked read
-		// must not prevent the replacement.
+	c.saveSignedLink(trusted, signed.ChainLink)
+	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline && signed.binding == nil {
+		// The referee orders such links by their times, which this host's clock may have advanced. A failed or blocked
+		// read must not prevent the replacement.
 		timeout := 2 * certifiedReadTimeout
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			timeout = min(timeout, time.Until(deadline)/2)
@@ -379,20 +379,20 @@ func (c *Client) extendChain(
 			return nil, newSupersededLinkError(latest)
 		}
 	}
-	return c.activateLink(ctx, trusted, link, signed)
+	return c.activateLink(ctx, trusted, current.Sequence, signed)
 }
 
 // saveSignedLink precedes the submission of link, because a replica can keep it, whatever it answers.
 func (c *Client) saveSignedLink(trusted *TrustedChain, link protocol.ChainLink) {
+	link.Signature = nil
 	trusted.addSignedLink(wire.Encode(&link))
 	logUnsavedChain(c.chains.saveChain(new(*trusted)))
 }
 
-// activateLink submits link with the recovery key's signature, and waits for the operators' attestations.
+// activateLink submits link, which replaces that with predecessorSequence, and waits for the operators' attestations.
 func (c *Client) activateLink(
-	ctx context.Context, trusted *TrustedChain, link protocol.ChainLink, signed protocol.SpendingSignature,
+	ctx context.Context, trusted *TrustedChain, predecessorSequence uint64, link signedLink,
 ) (*SpendingKeyStatus, error) {
-	link.Signature = signed.Value
 	_, submitErr := c.submitLink(ctx, link)
 	// A retry conflicts with an attempt that was committed, so the status decides.
 	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
@@ -402,12 +402,17 @@ func (c *Client) activateLink(
 	if err != nil {
 		return nil, err
 	}
-	if status.GetLinkSequence() >= link.Sequence && !showsLink(status, &link) {
+	if status.GetLinkSequence() > predecessorSequence && !showsLink(status, &link.ChainLink) &&
+		(submitErr != nil || status.GetLinkSequence() >= link.Sequence) {
 		return nil, newSupersededLinkError(status)
 	}
 	if status.GetLinkSequence() < link.Sequence {
 		return nil, cmp.Or(submitErr, newVerificationError(
 			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
+	}
+	if link.binding != nil && !status.GetHasBinding() {
+		return nil, newVerificationError("the spending key is replaced, but a replica has omitted the binding that voids "+
+			"withheld links; tell the administrators, and then replace key %s once more", status.GetActiveKey())
 	}
 	return c.confirmActiveLink(ctx, trusted, status)
 }

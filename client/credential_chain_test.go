@@ -296,7 +296,7 @@ func TestOfflineMachineRefusesARequestThatHidesItsEffect(t *testing.T) {
 	for expectedText, s := range map[string]statement{
 		"expected at most":   &linkStatement{Link: protocol.ChainLink{Sequence: math.MaxUint64}},
 		"distrust the host":  &linkStatement{Link: protocol.ChainLink{Sequence: inOneHour}},
-		"is invalid":         &linkStatement{forgedChain, protocol.ChainLink{Sequence: math.MaxUint64}},
+		"is invalid":         &linkStatement{Chain: forgedChain, Link: protocol.ChainLink{Sequence: math.MaxUint64}},
 		"expected an export": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeSign}},
 		"expected within 1h": distantClosing,
 		"the request expires": &exportStatement{protocol.Authorization{Purpose: protocol.PurposeExport,

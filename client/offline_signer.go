@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
@@ -57,11 +56,6 @@ type statement interface {
 }
 
 type (
-	linkStatement struct {
-		// Chain is the one that Link extends.
-		Chain protocol.CredentialChain
-		Link  protocol.ChainLink
-	}
 	exportStatement  struct{ protocol.Authorization }
 	closingStatement struct{ record.RequestClosing }
 )
@@ -72,54 +66,6 @@ var statementKinds = wire.NewUnion(map[uint8]statement{
 	3: (*closingStatement)(nil),
 	4: (*resumptionStatement)(nil),
 })
-
-func (s *linkStatement) Transcode(c *wire.Codec) {
-	s.Chain.Transcode(c)
-	s.Link.Transcode(c)
-}
-
-func (s *linkStatement) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest {
-	return s.Link.ComputeDigest(s.Chain.Root.ComputeDigest(clusterID))
-}
-
-// checkSequence keeps replicas or a compromised host from obtaining a link that outranks those that the tenant signs
-// later. They could withhold it, and bring its spending key back after a replacement.
-func (s *linkStatement) checkSequence(clusterID protocol.ClusterID) error {
-	now := time.Now()
-	if limit := s.computeSequence(now.Add(maxClockLag)); s.Link.Sequence > limit {
-		return fmt.Errorf("the link's sequence is %d, expected at most %d; it encodes a time, so set this "+
-			"machine's clock if it is not %s now, and otherwise distrust the host that sent the request", s.Link.Sequence,
-			limit, now.UTC().Format(time.RFC3339))
-	}
-	return s.Chain.VerifyLink(clusterID)
-}
-
-// computeSequence returns the sequence that Link would have if it were requested at requestTime.
-func (s *linkStatement) computeSequence(requestTime time.Time) uint64 {
-	current := s.Chain.GetHighestLink()
-	if s.startsPolicyEpoch() {
-		return current.ComputeNextEpochSequence(requestTime)
-	}
-	return current.ComputeNextSequence(requestTime)
-}
-
-func (s *linkStatement) startsPolicyEpoch() bool {
-	return s.Link.GetPolicyEpoch() > new(s.Chain.GetHighestLink()).GetPolicyEpoch()
-}
-
-func (s *linkStatement) describeEffect() string {
-	current := s.Chain.GetHighestLink()
-	text := fmt.Sprintf("make %x the spending key of tenant %q instead of %x", s.Link.SpendingKey, s.Chain.Root.Tenant,
-		current.SpendingKey)
-	// The request may hide the current approvers by presenting an earlier link, so this also reports their absence.
-	text += fmt.Sprintf(", with signatures that need %s", auditlog.DescribePolicy(s.Link.Policy))
-	if current.Policy != nil && s.Link.Policy == nil {
-		text += ", which REMOVES the current approvers"
-	} else if s.startsPolicyEpoch() {
-		text += ", which REPLACES any current approvers"
-	}
-	return text
-}
 
 func (s *exportStatement) Transcode(c *wire.Codec) {
 	s.Authorization.Transcode(c)
@@ -166,6 +112,7 @@ func ParseRecoveryRequest(text string) (*RecoveryRequest, error) {
 		return nil, newArgumentError(fmt.Errorf("the request is not one for a recovery key: %w", err))
 	}
 	if link, isLink := request.statement.(*linkStatement); isLink {
+		link.limitSequence()
 		if err := cmp.Or(link.checkSequence(request.clusterID),
 			link.Link.CheckKeyReuse(link.Chain.ListLinks()...),
 			link.Link.CheckPolicyEpoch(new(link.Chain.GetHighestLink()))); err != nil {
@@ -211,14 +158,34 @@ func (r *RecoveryRequest) GetSigningDelay() time.Duration {
 	return max(time.Until(time.Unix(int64(link.Link.GetTime())-1, 0)), 0)
 }
 
-// SignRequest returns the signature of recoveryKey, after GetSigningDelay.
+// SignRequest returns the signature of recoveryKey, after GetSigningDelay. From protocol version 7, the result for a
+// replacement holds two signatures.
 func (r *RecoveryRequest) SignRequest(recoveryKey crypto.Signer) (Hex, error) {
 	time.Sleep(r.GetSigningDelay())
 	signed, err := protocol.NewSpendingSignature(recoveryKey, r.statement.ComputeDigest(r.clusterID))
 	if err == nil && string(signed.Key) != string(r.signer) {
 		return nil, newArgumentError(fmt.Errorf("the request is for recovery key %x, not %x", r.signer, signed.Key))
 	}
+	if link, isLink := r.statement.(*linkStatement); isLink && err == nil && link.Branch != nil {
+		bound, err := link.bindLink(recoveryKey, r.clusterID, signed)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Encode(bound), nil
+	}
 	return signed.Value, err
+}
+
+// requestSignature returns the offline machine's unverified answer, as the value of a signature.
+func (s *OfflineSigner) requestSignature(
+	clusterID protocol.ClusterID, requested statement,
+) (signed protocol.SpendingSignature, err error) {
+	if signed.Key, err = protocol.NewSpendingKey(s.PublicKey); err != nil {
+		return signed, newArgumentError(err)
+	}
+	signed.Value, err = s.RequestSignature(
+		hex.EncodeToString(wire.Encode(&encodedRequest{clusterID, signed.Key, requested})))
+	return signed, err
 }
 
 // signStatement returns the verified signature of recoveryKey.
@@ -230,11 +197,7 @@ func (c *Client) signStatement(
 	if !isOffline {
 		return protocol.NewSpendingSignature(bindSigner(ctx, recoveryKey), digest)
 	}
-	if signed.Key, err = protocol.NewSpendingKey(offline.PublicKey); err != nil {
-		return signed, newArgumentError(err)
-	}
-	request := hex.EncodeToString(wire.Encode(&encodedRequest{c.getClusterID(), signed.Key, s}))
-	if signed.Value, err = offline.RequestSignature(request); err != nil {
+	if signed, err = offline.requestSignature(c.getClusterID(), s); err != nil {
 		return signed, err
 	}
 	return signed, signed.VerifyDigest(digest)

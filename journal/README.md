@@ -66,7 +66,8 @@ Each file records one design decision: the problem, the options with their figur
 | [approvals](approvals.md) | Approvers that holders count | [approval-epochs](approval-epochs.md) |
 | [approval-epochs](approval-epochs.md) | Voiding the approvals of a removed approver, without a clock | |
 | [withheld-links](withheld-links.md) | Policy epochs, operators' attestations of a link, and its transfer to later operators | [link-order](link-order.md) |
-| [link-order](link-order.md) | The order of two links whose signers did not know of each other | |
+| [link-order](link-order.md) | The order of two links whose signers did not know of each other | [link-bindings](link-bindings.md) |
+| [link-bindings](link-bindings.md) | Links that name their predecessor, so that the ledger orders them without a clock | |
 | [events](events.md) | A tenant's verified stream of events | |
 | [external-keys](external-keys.md) | Commands for keys in an HSM, and wrapped key files | |
 | [derived-addresses](derived-addresses.md) | BIP 32 chain codes, hidden tweaks, and what a PSBT may call change | |

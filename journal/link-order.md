@@ -1,5 +1,7 @@
 # The order of links
 
+> **Superseded in part** by [link-bindings](link-bindings.md): the ledger no longer relies on these times.
+
 **Problem.** A link's sequence ordered it by policy epoch first, so that [a copied policy never outranks a stated
 one](withheld-links.md). A change of approvers could therefore wait for any time, and then outrank every replacement of
 the spending key that had happened meanwhile. It usually keeps the spending key, so it [brought a leaked key

@@ -18,7 +18,7 @@ The offline machine signs no link before its time, so every replacement after th
 
 ## Test
 
-`TestWithheldLinkOfAFastHostRestoresNoReplacedKey` and `TestFastHostSubmitsNoLinkAfterAnotherReplacement` in `internal/replica/apiserver`. The first expected-failure test gave the offline machine the host's lead too, and submitted the link past the SDK. That case remains, as `TestKnownIssueWithheldLinkOfAFastRecoveryMachineRestoresAReplacedKey`.
+`TestWithheldLinkOfAFastHostRestoresNoReplacedKey` and `TestFastHostSubmitsNoLinkAfterAnotherReplacement` in `internal/replica/apiserver`. The first expected-failure test gave the offline machine the host's lead too, and submitted the link past the SDK. [Bindings](../link-bindings.md) later fixed that case in the API and the ledger (`TestWithheldLinkOfAFastRecoveryMachineRestoresNoReplacedKey`). It remains for three replicas.
 
 ## Cost
 

@@ -18,11 +18,11 @@ Replicas omit a record that a fast leader has dated, by their own clocks. Only t
 
 A limit must stay on that machine. Without one, three replicas could report a time in 2106, and no link could follow the one that it signs. At a lag of five minutes, its authorizations to sign have expired too.
 
-So the bug stays open for a machine with the private recovery key whose clock is over five minutes slow, until that clock is set or has come within five minutes of the record.
+That left a machine whose clock is over five minutes slow. It now signs the link with its own time, and a [binding](../link-bindings.md) shows the referee that the link follows the last resort.
 
 ## Test
 
-`TestSlowClockReplacesAKeyAfterALastResort` in `internal/replica/apiserver`, and `TestOnlyTheMachineWithTheRecoveryKeyLimitsTheReportedTime` in `client`. `TestKnownIssueSlowRecoveryMachineCannotReplaceAKeyAfterALastResort` shows the open case.
+`TestSlowClockReplacesAKeyAfterALastResort` in `internal/replica/apiserver`, and `TestOnlyTheMachineWithTheRecoveryKeyLimitsTheReportedTime` in `client`. `TestSlowRecoveryMachineReplacesAKeyAfterALastResort` covers lags of six minutes and of 20 years.
 
 ## Cost
 

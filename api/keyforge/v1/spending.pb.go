@@ -747,8 +747,13 @@ type GetSpendingKeyResponse struct {
 	// Approvals should have a policy_epoch, because an approver was removed and added again, or may have been by a
 	// link that a disaster recovery has lost. It stays set.
 	NeedsPolicyEpoch bool `protobuf:"varint,22,opt,name=needs_policy_epoch,json=needsPolicyEpoch,proto3" json:"needs_policy_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Hex value that the next link's binding digest includes. Empty before protocol version 7.
+	BindingBranch string `protobuf:"bytes,23,opt,name=binding_branch,json=bindingBranch,proto3" json:"binding_branch,omitempty"`
+	// A link with binding_signature is recorded after the latest last resort. Check it after submitting one, because the
+	// leader can omit the first such signature.
+	HasBinding    bool `protobuf:"varint,24,opt,name=has_binding,json=hasBinding,proto3" json:"has_binding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSpendingKeyResponse) Reset() {
@@ -935,6 +940,20 @@ func (x *GetSpendingKeyResponse) GetNeedsPolicyEpoch() bool {
 	return false
 }
 
+func (x *GetSpendingKeyResponse) GetBindingBranch() string {
+	if x != nil {
+		return x.BindingBranch
+	}
+	return ""
+}
+
+func (x *GetSpendingKeyResponse) GetHasBinding() bool {
+	if x != nil {
+		return x.HasBinding
+	}
+	return false
+}
+
 type EnrollSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// GetSpendingKeyResponse.sequence plus 1. That sequence itself repeats the latest enrollment: the request then
@@ -1076,8 +1095,8 @@ func (x *EnrollSpendingKeyResponse) GetLedgerIndex() uint64 {
 type ReplaceSpendingKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Above GetSpendingKeyResponse.link_sequence. Use the Unix time in milliseconds if that is higher. A link that changes
-	// approval_policy needs a later policy epoch: use GetSpendingKeyResponse.next_policy_epoch times 2^32. A sequence
-	// that encodes a time before the record of the highest link is rejected.
+	// approval_policy needs a later policy epoch: use GetSpendingKeyResponse.next_policy_epoch times 2^32. Without
+	// binding_signature, a sequence that encodes a time before the record of the highest link is rejected.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// 32 bytes for Ed25519, or an uncompressed P-256 point.
 	SpendingKey []byte `protobuf:"bytes,2,opt,name=spending_key,json=spendingKey,proto3" json:"spending_key,omitempty"`
@@ -1085,8 +1104,11 @@ type ReplaceSpendingKeyRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Part of the link. Copy GetSpendingKeyResponse.approval_policy to keep the tenant's approvers.
 	ApprovalPolicy *ApprovalPolicy `protobuf:"bytes,4,opt,name=approval_policy,json=approvalPolicy,proto3" json:"approval_policy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The recovery key's signature of the binding digest, which names the link that this one replaces. It needs protocol
+	// version 7. Once a tenant has used it, each of its new links needs it.
+	BindingSignature []byte `protobuf:"bytes,5,opt,name=binding_signature,json=bindingSignature,proto3" json:"binding_signature,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplaceSpendingKeyRequest) Reset() {
@@ -1143,6 +1165,13 @@ func (x *ReplaceSpendingKeyRequest) GetSignature() []byte {
 func (x *ReplaceSpendingKeyRequest) GetApprovalPolicy() *ApprovalPolicy {
 	if x != nil {
 		return x.ApprovalPolicy
+	}
+	return nil
+}
+
+func (x *ReplaceSpendingKeyRequest) GetBindingSignature() []byte {
+	if x != nil {
+		return x.BindingSignature
 	}
 	return nil
 }
@@ -1518,7 +1547,7 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x15GetSpendingKeyRequest\x12-\n" +
 	"\x12include_activation\x18\x01 \x01(\bR\x11includeActivation\x122\n" +
 	"\x15only_enrollment_token\x18\x02 \x01(\bR\x13onlyEnrollmentToken\x12-\n" +
-	"\x12accept_uncertified\x18\x03 \x01(\bR\x11acceptUncertified\"\xb9\a\n" +
+	"\x12accept_uncertified\x18\x03 \x01(\bR\x11acceptUncertified\"\x81\b\n" +
 	"\x16GetSpendingKeyResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1545,7 +1574,10 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\x0fapproval_policy\x18\x13 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\x12*\n" +
 	"\x11next_policy_epoch\x18\x14 \x01(\rR\x0fnextPolicyEpoch\x124\n" +
 	"\x16awaits_loss_acceptance\x18\x15 \x01(\bR\x14awaitsLossAcceptance\x12,\n" +
-	"\x12needs_policy_epoch\x18\x16 \x01(\bR\x10needsPolicyEpoch\"\xc2\x02\n" +
+	"\x12needs_policy_epoch\x18\x16 \x01(\bR\x10needsPolicyEpoch\x12%\n" +
+	"\x0ebinding_branch\x18\x17 \x01(\tR\rbindingBranch\x12\x1f\n" +
+	"\vhas_binding\x18\x18 \x01(\bR\n" +
+	"hasBinding\"\xc2\x02\n" +
 	"\x18EnrollSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12:\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1e.keyforge.v1.SpendingSignatureR\bidentity\x12>\n" +
@@ -1556,12 +1588,13 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\frecovery_key\x18\x05 \x01(\fR\vrecoveryKey\x12)\n" +
 	"\x10enrollment_token\x18\x06 \x01(\tR\x0fenrollmentToken\">\n" +
 	"\x19EnrollSpendingKeyResponse\x12!\n" +
-	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\xbe\x01\n" +
+	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\"\xeb\x01\n" +
 	"\x19ReplaceSpendingKeyRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fspending_key\x18\x02 \x01(\fR\vspendingKey\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12D\n" +
-	"\x0fapproval_policy\x18\x04 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\"l\n" +
+	"\x0fapproval_policy\x18\x04 \x01(\v2\x1b.keyforge.v1.ApprovalPolicyR\x0eapprovalPolicy\x12+\n" +
+	"\x11binding_signature\x18\x05 \x01(\fR\x10bindingSignature\"l\n" +
 	"\x1aReplaceSpendingKeyResponse\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12+\n" +
 	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\")\n" +

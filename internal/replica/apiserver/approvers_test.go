@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -165,7 +166,7 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 				replaceKey := func(beforeSignature func()) error {
 					time.Sleep(time.Hour) // A link's sequence depends on the time of its signature.
 					return selectError(host.ReplaceSpendingKey(ctx, derivePublicKey("third"),
-						observedSigner{recoveryKey, beforeSignature}))
+						observedSigner{recoveryKey, sync.OnceFunc(beforeSignature)}))
 				}
 				enrollApprovers := func() {
 					protocoltest.Require(other.EnrollApprovers(ctx, derivePublicKey("second"), twoApprovers, recoveryKey))

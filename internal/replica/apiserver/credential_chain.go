@@ -35,6 +35,11 @@ func (s *server) describeChain(response *keyforgev1.GetSpendingKeyResponse, enro
 		response.LinkSequence, response.LinkSignature = link.Sequence, hex.EncodeToString(link.Signature)
 		response.ChainStartIndex, response.ApprovalPolicy = enrollment.ChainIndex, apilink.EncodeApprovalPolicy(link.Policy)
 	}
+	if view.Rules.BindsLinksToPredecessor {
+		branch := view.GetLatestLoss().GetBranchID()
+		response.BindingBranch = hex.EncodeToString(branch[:])
+		response.HasBinding = enrollment.BoundLinkIndex > view.GetLatestLoss().Index
+	}
 	if !view.Rules.OrdersLinksByTime {
 		return nil
 	}
@@ -70,15 +75,9 @@ func isDatedBefore(link *protocol.ChainLink, recordTime record.Timestamp) bool {
 	return link.GetTime() > 0 && link.GetTime() < uint64(discardFutureTime(recordTime, maxLinkClockLead).ToTime().Unix())
 }
 
-// checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.
-func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.ChainLink) error {
+// checkLinkDate stands in for the binding that link lacks.
+func (s *server) checkLinkDate(chain *protocol.CredentialChain, link *protocol.ChainLink) error {
 	view, current := s.Backend.GetView(), chain.GetHighestLink()
-	if link.Sequence <= current.Sequence {
-		return nil
-	}
-	if err := link.CheckPolicyEpoch(&current); err != nil {
-		return refusal.New(refusal.Rejected, "%v", err)
-	}
 	history, err := s.recentLinks.readHistory(view, chain.Root.Tenant)
 	if err != nil {
 		return err
@@ -94,6 +93,23 @@ func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.Ch
 		return refusal.New(refusal.Rejected, "link %d is dated before the disaster recovery of %s; check this machine's "+
 			"clock and `keyforge spending-key status`, and repeat the request if it is still intended", link.Sequence,
 			history.lossTime)
+	}
+	return nil
+}
+
+// checkNewLink compares a new link with each earlier one. The SDK knows only the first and the highest.
+func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.ChainLink, isBound bool) error {
+	view, current := s.Backend.GetView(), chain.GetHighestLink()
+	if link.Sequence <= current.Sequence {
+		return nil
+	}
+	if err := link.CheckPolicyEpoch(&current); err != nil {
+		return refusal.New(refusal.Rejected, "%v", err)
+	}
+	if !isBound {
+		if err := s.checkLinkDate(chain, link); err != nil {
+			return err
+		}
 	}
 	if link.Policy == nil {
 		return nil
@@ -140,7 +156,13 @@ func (s *server) ReplaceSpendingKey(
 			Root: enrollment.Chain.Root,
 			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
 				Policy: policy}}}
-		if err := s.checkNewLink(enrollment.Chain, body.Chain.Latest); err != nil {
+		if value := request.GetBindingSignature(); len(value) > 0 {
+			binding := &keyforgev1.SpendingSignature{Key: body.Chain.Root.RecoveryKey, Value: value}
+			if body.Binding, err = parseOptionalSignature(binding, "binding_signature"); err != nil {
+				return nil, err
+			}
+		}
+		if err := s.checkNewLink(enrollment.Chain, body.Chain.Latest, body.Binding != nil); err != nil {
 			return nil, err
 		}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)

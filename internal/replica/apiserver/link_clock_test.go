@@ -1,8 +1,12 @@
 package apiserver_test
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/client"
@@ -14,10 +18,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// acceptsOutdatedReplacement reports whether the API records a withheld replacement from a host whose clock is
-// clockLead fast, after another host has enrolled and replaced the same key. With isSignerFast, the offline machine has
-// the same lead.
-func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration, isSignerFast bool) (isAccepted bool) {
+// deliverOutdatedReplacement requires that the API and the ledger refuse a withheld replacement from a host whose clock
+// is clockLead fast, after another host has enrolled and replaced the same key. With isSignerFast, the offline machine
+// has the same lead. It reports whether a holder would accept that link in a certified record.
+func deliverOutdatedReplacement(t *testing.T, clockLead time.Duration, isSignerFast bool) (isAccepted bool) {
 	runAfterEnrollment := func(delay time.Duration, run func(t *testing.T, s *virtualService)) {
 		runVirtualService(t, func(t *testing.T, s *virtualService) {
 			s.selectVersionNow(protocol.Version7)
@@ -33,6 +37,7 @@ func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration, isSignerF
 		outdated, requestText = s.prepareLinkRequest(t, "second", nil)
 	})
 	runAfterEnrollment(time.Hour, func(t *testing.T, s *virtualService) {
+		outdated = s.signLink(*outdated)
 		if !isSignerFast {
 			start := time.Now()
 			protocoltest.Require(signOffline(requestText))
@@ -46,29 +51,78 @@ func acceptsOutdatedReplacement(t *testing.T, clockLead time.Duration, isSignerF
 				t.Fatalf("the API refuses the replacement by key %q", keyName)
 			}
 		}
-		if isAccepted = s.submitLink(s.signLink(*outdated)); isAccepted {
-			s.requireActiveKey(t, "second")
-		} else if s.isAcceptedByHolder(s.signLink(*outdated)) {
-			t.Error("a holder accepts the link that the API refuses")
+		for _, link := range []*protocol.ChainLink{outdated, removeBinding(outdated)} {
+			if s.submitLink(link) || s.fixture.SubmitCommand(s.newLinkCommand(link)).Rejection == nil {
+				t.Errorf("the API or the ledger accepts the outdated replacement from a clock that is %v fast", clockLead)
+			}
 		}
+		s.requireActiveKey(t, "third")
+		isAccepted = s.isAcceptedByHolder(outdated)
 	})
 	return isAccepted
 }
 
 func TestWithheldLinkOfAFastHostRestoresNoReplacedKey(t *testing.T) {
 	for _, clockLead := range []time.Duration{0, time.Minute, 5 * time.Minute} {
-		if acceptsOutdatedReplacement(t, clockLead, false) {
-			t.Errorf("the API accepts the outdated replacement from a clock that is %v fast", clockLead)
+		if deliverOutdatedReplacement(t, clockLead, false) {
+			t.Errorf("a holder accepts the outdated replacement from a clock that is %v fast", clockLead)
 		}
 	}
 }
 
-func TestKnownIssueWithheldLinkOfAFastRecoveryMachineRestoresAReplacedKey(t *testing.T) {
+func TestWithheldLinkOfAFastRecoveryMachineRestoresNoReplacedKey(t *testing.T) {
+	for _, clockLead := range []time.Duration{time.Minute, 365 * 24 * time.Hour} {
+		deliverOutdatedReplacement(t, clockLead, true)
+	}
+}
+
+func TestKnownIssueThreeReplicasCertifyTheWithheldLinkOfAFastRecoveryMachine(t *testing.T) {
 	knownissue.Bug{Name: "fast-clock-link-restores-replaced-key"}.ExpectFailure(t, func() error {
-		if acceptsOutdatedReplacement(t, time.Minute, true) {
-			return errors.New("a link from two clocks that are 60 s fast restores the replaced spending key")
+		if deliverOutdatedReplacement(t, time.Minute, true) {
+			return errors.New("a holder accepts a certified link from two clocks that are 60 s fast")
 		}
 		return nil
+	})
+}
+
+func TestReplacementFailsIfTheLeaderOmitsItsBinding(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version6)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		s.selectVersionNow(protocol.Version7)
+		replaceKey := func(keyName string, omitsBinding bool) error {
+			s.omitsBindings.Store(omitsBinding)
+			return selectError(s.connectClient(t, "alice", s.endpoints...).ReplaceSpendingKey(t.Context(),
+				derivePublicKey(keyName), ledgertest.GetRecoveryKey("alice")))
+		}
+		requireError(t, replaceKey("second", true), client.ErrVerification, "has omitted the binding")
+		requireSuccess(t, replaceKey("third", false))
+		requireError(t, replaceKey("fourth", true), client.ErrConflict, "has no binding_signature")
+		s.requireActiveKey(t, "third")
+	})
+}
+
+// A faulty leader can mark any link as returned.
+func TestReturnedLinkReplacesNoKeyThatIsBoundToTheLastResort(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		isReturned := func(keyName string) bool {
+			link := *s.getChain().Latest
+			link.Sequence = link.ComputeNextSequence(time.Now())
+			link.SpendingKey = ledgertest.EncodeKey(deriveSigner(keyName))
+			return s.fixture.SubmitCommand(s.newLinkCommand(removeBinding(s.signLink(link)))).Rejection == nil
+		}
+		if isReturned("withheld") || isReturned("spending") {
+			t.Fatal("the ledger accepts a returned link without a last resort")
+		}
+		s.commitLastResortNow()
+		if !isReturned("lost") || !isReturned("also lost") || !s.submitLink(s.prepareLink(t, "next", nil)) {
+			t.Fatal("the ledger refuses a lost link, or the replacement after it")
+		}
+		if isReturned("withheld") || !isReturned("next") {
+			t.Fatal("the ledger accepts a returned link with another key, or refuses one with the same key")
+		}
 	})
 }
 
@@ -130,24 +184,77 @@ func TestSlowClockReplacesAKeyAfterALastResort(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlowRecoveryMachineCannotReplaceAKeyAfterALastResort(t *testing.T) {
-	// Virtual time is monotonic, so the slow machine receives the request in a separate run.
-	var requestText string
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.selectVersionNow(protocol.Version7)
-		requireSuccess(t, s.enrollTwoApprovers(t))
-		time.Sleep(time.Hour)
-		s.commitLastResortNow()
-		_, requestText = s.prepareLinkRequest(t, "next", nil)
-	})
-	parseWithClockLag := func(clockLag time.Duration) (err error) {
-		runVirtualService(t, func(*testing.T, *virtualService) {
-			time.Sleep(time.Until(ledgertest.Now.Add(time.Hour - clockLag)))
-			_, err = client.ParseRecoveryRequest(requestText)
-		})
-		return err
+func TestSlowRecoveryMachineReplacesAKeyAfterALastResort(t *testing.T) {
+	// Virtual time is monotonic, so the slow machine answers in a separate run, which ends before the host continues.
+	type signingRequest struct {
+		text     string
+		clockLag time.Duration
 	}
-	requireSuccess(t, parseWithClockLag(4*time.Minute))
-	knownissue.Bug{Name: "slow-clock-refuses-replacement-after-last-resort"}.ExpectFailure(t,
-		func() error { return parseWithClockLag(6 * time.Minute) })
+	type signingResult struct {
+		shown  string
+		answer client.Hex
+		err    error
+	}
+	requests, results := make(chan signingRequest), make(chan signingResult)
+	defer close(requests)
+	go func() {
+		for received := range requests {
+			var result signingResult
+			synctest.Test(t, func(*testing.T) {
+				time.Sleep(time.Until(ledgertest.Now.Add(time.Hour - received.clockLag)))
+				request, err := client.ParseRecoveryRequest(received.text)
+				if result.err = err; err == nil {
+					result.shown = request.String()
+					result.answer, result.err = request.SignRequest(ledgertest.GetRecoveryKey("alice"))
+				}
+			})
+			results <- result
+		}
+	}()
+	for _, clockLag := range []time.Duration{6 * time.Minute, 20 * 365 * 24 * time.Hour} {
+		runVirtualService(t, func(t *testing.T, s *virtualService) {
+			s.selectVersionNow(protocol.Version7)
+			requireSuccess(t, s.enrollTwoApprovers(t))
+			time.Sleep(time.Hour)
+			s.commitLastResortNow()
+			slowMachine := &client.OfflineSigner{PublicKey: ledgertest.GetRecoveryKey("alice").Public(),
+				RequestSignature: func(text string) (client.Hex, error) {
+					requests <- signingRequest{text, clockLag}
+					result := <-results
+					if result.err == nil && !strings.Contains(result.shown, "WARNING: the request is dated after") {
+						t.Errorf("the machine shows %q, expected a warning about its clock", result.shown)
+					}
+					return result.answer, result.err
+				}}
+			host := s.connectClient(t, "alice", s.endpoints...)
+			protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("next"), slowMachine))
+			s.requireActiveKey(t, "next")
+			protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("last"), threeApprovers, slowMachine))
+			s.requireActiveKey(t, "last")
+			if linkTime := int64(s.getChain().Latest.GetTime()); linkTime > time.Now().Add(-5*time.Minute).Unix() {
+				t.Errorf("the link's time is %d, expected that of the slow machine", linkTime)
+			}
+		})
+	}
+}
+
+// Release 0.5.0 ignores the branch in a request, and returns only the link's signature.
+func TestOfflineMachineWithoutBindingsSignsUntilTheTenantHasOne(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version6)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		s.selectVersionNow(protocol.Version7)
+		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
+		earlierMachine := &client.OfflineSigner{PublicKey: recoveryKey.Public(),
+			RequestSignature: func(text string) (client.Hex, error) {
+				answer, err := signOffline(text)
+				_, sequenceSize := binary.Uvarint(answer)
+				return answer[sequenceSize+1:][:ed25519.SignatureSize], err
+			}}
+		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), earlierMachine))
+		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), recoveryKey))
+		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("fourth"), earlierMachine)
+		requireError(t, err, client.ErrConflict, "upgrade the host and the machine with the recovery key")
+		s.requireActiveKey(t, "third")
+	})
 }

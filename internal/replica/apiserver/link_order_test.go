@@ -2,10 +2,12 @@ package apiserver_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,11 +45,23 @@ func (s *virtualService) getChain() *protocol.CredentialChain {
 	return protocoltest.Require(s.fixture.GetView().GetEnrollment("alice")).Chain
 }
 
+// signLink also binds the result to the ledger's highest link, if the ledger accepts that.
 func (s *virtualService) signLink(link protocol.ChainLink) *protocol.ChainLink {
-	digest := link.ComputeDigest(s.getChain().Root.ComputeDigest(s.fixture.Genesis.ClusterID))
-	link.Signature = ledgertest.SignDigest(ledgertest.GetRecoveryKey("alice"), digest).Value
+	view, chain, recoveryKey := s.fixture.GetView(), s.getChain(), ledgertest.GetRecoveryKey("alice")
+	rootDigest := chain.Root.ComputeDigest(view.Genesis.ClusterID)
+	link.Signature = ledgertest.SignDigest(recoveryKey, link.ComputeDigest(rootDigest)).Value
+	if s.bindings == nil {
+		s.bindings = make(map[*protocol.ChainLink]*protocol.SpendingSignature)
+	}
+	if view.Rules.BindsLinksToPredecessor {
+		s.bindings[&link] = ledgertest.SignDigest(recoveryKey,
+			link.ComputeBindingDigest(rootDigest, new(chain.GetHighestLink()), view.GetLatestLoss().GetBranchID()))
+	}
 	return &link
 }
+
+// removeBinding returns a copy of link that has no binding.
+func removeBinding(link *protocol.ChainLink) *protocol.ChainLink { return new(*link) }
 
 // prepareLink returns the link that a new host has the offline machine sign, and does not submit. A nil policy keeps
 // the approvers.
@@ -92,23 +106,26 @@ func (s *virtualService) prepareLinkRequest(
 
 // prepareLinkOfRelease050 states a policy as release 0.5.0 does, whose epoch is the current time.
 func (s *virtualService) prepareLinkOfRelease050(keyName string, policy *protocol.ApprovalPolicy) *protocol.ChainLink {
-	return s.signLink(protocol.ChainLink{Sequence: uint64(time.Now().Unix()) << 32, Policy: policy,
-		SpendingKey: ledgertest.EncodeKey(deriveSigner(keyName))})
+	return removeBinding(s.signLink(protocol.ChainLink{Sequence: uint64(time.Now().Unix()) << 32, Policy: policy,
+		SpendingKey: ledgertest.EncodeKey(deriveSigner(keyName))}))
 }
 
 // submitLink reports whether the API has recorded link.
 func (s *virtualService) submitLink(link *protocol.ChainLink) bool {
 	httpClient, size := s.newHTTPClient("alice", true), s.fixture.GetView().Size
 	defer httpClient.CloseIdleConnections()
+	binding := cmp.Or(s.bindings[link], new(protocol.SpendingSignature))
 	code, _ := s.postJSON(httpClient, keyforgev1.KeyforgeServiceReplaceSpendingKeyProcedure,
 		protojson.Format(&keyforgev1.ReplaceSpendingKeyRequest{Sequence: link.Sequence, SpendingKey: link.SpendingKey,
-			Signature: link.Signature, ApprovalPolicy: apilink.EncodeApprovalPolicy(link.Policy)}))
+			Signature: link.Signature, BindingSignature: binding.Value,
+			ApprovalPolicy: apilink.EncodeApprovalPolicy(link.Policy)}))
 	return code == http.StatusOK && s.fixture.GetView().Size > size
 }
 
+// newLinkCommand marks link as returned, unless it has a binding.
 func (s *virtualService) newLinkCommand(link *protocol.ChainLink) *state.Command {
-	return state.NewCommand(time.Now(),
-		&record.ExtendChain{Chain: protocol.CredentialChain{Root: s.getChain().Root, Latest: link}, IsReturned: true})
+	return state.NewCommand(time.Now(), &record.ExtendChain{Binding: s.bindings[link], IsReturned: s.bindings[link] == nil,
+		Chain: protocol.CredentialChain{Root: s.getChain().Root, Latest: link}})
 }
 
 // isAcceptedByHolder reports whether a holder that stores the ledger's highest link signs under link.
@@ -243,10 +260,10 @@ func TestWithheldLinkDoesNotPreemptOneThatALastResortHasLost(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		s.commitLastResortNow()
-		if s.submitLink(withheld) {
+		if s.submitLink(withheld) || s.submitLink(removeBinding(withheld)) {
 			t.Fatal("the API accepts a link that is dated before the last resort")
 		}
-		s.fixture.CommitCommand(s.newLinkCommand(lost))
+		s.fixture.CommitCommand(s.newLinkCommand(removeBinding(lost)))
 		s.requireActiveKey(t, "next")
 		if !s.submitLink(s.prepareLink(t, "later", nil)) {
 			t.Fatal("the API refuses a replacement that was signed after the last resort")
@@ -314,10 +331,11 @@ func TestWaitingEnrollmentKeepsTheLinksThatAnotherCommandHasSaved(t *testing.T) 
 		settings := client.Config{Endpoints: s.endpoints, DialContext: s.dialAddress, CheckpointFile: t.TempDir() + "/state"}
 		waiting, recoveryKey := s.openClient(t, "alice", settings), ledgertest.GetRecoveryKey("alice")
 		protocoltest.Require(waiting.EnrollApprovers(t.Context(), derivePublicKey("first"), threeApprovers, recoveryKey))
-		_, err := waiting.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), observedSigner{recoveryKey, func() {
+		changePolicy := sync.OnceFunc(func() {
 			protocoltest.Require(s.openClient(t, "alice", settings).EnrollApprovers(t.Context(), derivePublicKey("second"),
 				twoApprovers, recoveryKey))
-		}})
+		})
+		_, err := waiting.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), observedSigner{recoveryKey, changePolicy})
 		requireError(t, err, client.ErrConflict, "a later link")
 		saved, expected := s.openClient(t, "alice", settings).GetTrustedChain(), s.getChain().Latest.Sequence
 		if saved.PolicySequence != expected || len(saved.SignedLinks) != 3 {

@@ -55,8 +55,12 @@ type virtualService struct {
 	enrollmentCommitDelay atomic.Int64
 	// beforeTenantRecord, if set, runs before the ledger applies a record of SubmitTenantRecord.
 	beforeTenantRecord atomic.Pointer[func()]
+	// omitsBindings makes the leader remove record.ExtendChain.Binding.
+	omitsBindings atomic.Bool
 	// omitReopening, if set, replaces the leader's proposal of a reopening or a cancellation.
 	omitReopening atomic.Pointer[func(context.Context) error]
+	// bindings holds the binding of each result of signLink that has one.
+	bindings map[*protocol.ChainLink]*protocol.SpendingSignature
 }
 
 type virtualReplica struct {

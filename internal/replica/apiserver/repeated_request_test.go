@@ -34,6 +34,9 @@ func (r *virtualReplica) SubmitTenantRecord(
 			return 0, (*omit)(ctx)
 		}
 	}
+	if link, isLink := body.(*record.ExtendChain); isLink && r.cluster.omitsBindings.Load() {
+		link.Binding = nil
+	}
 	if _, isEnroll := body.(*record.Enroll); isEnroll {
 		time.Sleep(time.Duration(r.cluster.enrollmentCommitDelay.Load()))
 	}

@@ -29,7 +29,11 @@ type signatureSchedule struct {
 	names       map[string]string
 	removedKeys map[string]bool
 	links       []*protocol.ChainLink
-	records     []record.Body
+	// fastLinks were dated by a fast clock, so only the ledger can order them.
+	fastLinks []*protocol.ChainLink
+	records   []record.Body
+	// usedApprovals holds the use digest of each accepted request.
+	usedApprovals map[protocol.Digest]bool
 	// counts holds the number of outcomes of each kind.
 	counts map[string]int
 }
@@ -62,11 +66,32 @@ func (s *signatureSchedule) signChange(kind int) *protocol.ChainLink {
 	}
 }
 
-func (s *signatureSchedule) signSpendingRequest() record.Body {
+// signFastChange returns a change from a clock that is up to four minutes fast, with and without its binding.
+func (s *signatureSchedule) signFastChange() []*protocol.ChainLink {
+	link, current := *s.signChange(s.random.IntN(3)), s.getChain().Latest
+	fastTime := time.Now().Add(time.Duration(s.random.IntN(240)) * time.Second)
+	if link.GetPolicyEpoch() > current.GetPolicyEpoch() {
+		link.Sequence = current.ComputeNextEpochSequence(fastTime)
+	} else {
+		link.Sequence = current.ComputeNextSequence(fastTime)
+	}
+	bound := s.signLink(link)
+	return []*protocol.ChainLink{removeBinding(bound), bound}
+}
+
+// signSpendingRequests returns the records that one set of approvals could yield: under two new request IDs, and as the
+// repetition of the first ID of all.
+func (s *signatureSchedule) signSpendingRequests() []record.Body {
+	expiry := uint64(time.Now().Add(protocol.MaxAuthorizationLifetime).UnixMilli())
+	return []record.Body{s.signSpendingRequest(len(s.records)+1, expiry),
+		&record.ConsumeApprovals{Request: *s.signSpendingRequest(0, expiry)}, s.signSpendingRequest(len(s.records), expiry)}
+}
+
+func (s *signatureSchedule) signSpendingRequest(requestNumber int, expiry uint64) *record.SpendingRequest {
 	link, clusterID := s.getChain().Latest, s.fixture.Genesis.ClusterID
 	authorization := ledgertest.SignAuthorization(clusterID, s.getSigner(link.SpendingKey), protocol.Authorization{
-		Purpose: protocol.PurposeSign, PublicKey: s.publicKey, RequestID: protocol.RequestID{byte(len(s.records))},
-		Expiry: uint64(time.Now().Add(protocol.MaxAuthorizationLifetime).UnixMilli())})
+		Purpose: protocol.PurposeSign, PublicKey: s.publicKey, RequestID: protocol.RequestID{byte(requestNumber)},
+		Expiry: expiry})
 	approver := s.getSigner(link.Policy.Approvers[len(link.Policy.Approvers)-1])
 	digest := protocol.ComputeApproverDigest(clusterID, authorization.ComputeApprovalLeaf(), authorization.Expiry)
 	return &record.SpendingRequest{Tenant: "alice", Authorization: authorization, Approvals: &protocol.SpendingApprovals{
@@ -111,8 +136,16 @@ func (s *signatureSchedule) deliverRecord(body record.Body) {
 	}
 	isAccepted := s.fixture.SubmitCommand(state.NewCommand(time.Now(), body)).Rejection == nil
 	s.counts[fmt.Sprintf("%T %t", body, isAccepted)]++
+	if consumption, isConsumption := body.(*record.ConsumeApprovals); isConsumption {
+		body = &consumption.Request
+	}
 	if request, isRequest := body.(*record.SpendingRequest); isRequest && isAccepted {
 		s.requireNotRemoved("a request", request.Authorization.Signature.Key, request.Approvals.Signatures[0].Key)
+		digest := request.Approvals.ComputeUseDigest(s.fixture.Genesis.ClusterID, nil, &request.Authorization)
+		if s.usedApprovals[digest] {
+			s.t.Fatal("the ledger accepts approvals twice")
+		}
+		s.usedApprovals[digest] = true
 	}
 }
 
@@ -123,17 +156,22 @@ func selectRecent[T any](random *rand.Rand, elements []T) T {
 
 func (s *signatureSchedule) runStep() {
 	previousKeys := s.listCurrentKeys()
-	switch choice := s.random.IntN(12); {
+	switch choice := s.random.IntN(15); {
 	case choice < 2:
 		s.links = append(s.links, s.signChange(s.random.IntN(3)))
 	case choice == 2:
-		s.records = append(s.records, s.signSpendingRequest(), s.signEnrollmentChange())
+		s.records = append(append(s.records, s.signSpendingRequests()...), s.signEnrollmentChange())
 	case choice < 5:
 		s.counts[fmt.Sprint("API ", s.submitLink(selectRecent(s.random, s.links)))]++
 	case choice == 5:
 		s.deliverRecord(s.newLinkCommand(selectRecent(s.random, s.links)).Body)
 	case choice < 10:
 		s.deliverRecord(selectRecent(s.random, s.records))
+	case choice == 12 && protocoltest.Require(s.fixture.GetView().GetEnrollment("alice")).BoundLinkIndex > 0:
+		s.fastLinks = append(s.fastLinks, s.signFastChange()...)
+	case choice > 12 && len(s.fastLinks) > 0:
+		command := s.newLinkCommand(selectRecent(s.random, s.fastLinks))
+		s.counts[fmt.Sprint("fast link ", s.fixture.SubmitCommand(command).Rejection == nil)]++
 	default:
 		time.Sleep(time.Duration(s.random.IntN(20_000)) * time.Millisecond)
 	}
@@ -157,7 +195,8 @@ func TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures(t *testing.T) {
 		runVirtualService(t, func(t *testing.T, service *virtualService) {
 			t.Log("seed", seed)
 			s := &signatureSchedule{virtualService: service, t: t, random: rand.New(rand.NewPCG(seed, 0)), counts: counts,
-				names: make(map[string]string), removedKeys: make(map[string]bool)}
+				names: make(map[string]string), removedKeys: make(map[string]bool),
+				usedApprovals: make(map[protocol.Digest]bool)}
 			s.selectVersionNow(protocol.Version6)
 			policy := client.ApprovalPolicy{Quorum: 1, Approvers: []crypto.PublicKey{derivePublicKey(s.createKey())}}
 			firstKey := s.createKey()
@@ -170,8 +209,9 @@ func TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures(t *testing.T) {
 			s.publicKey = protocoltest.Require(view.GetKeyRecord(vault.GetCurrentGeneration().IssueIndex)).PublicKey
 			time.Sleep(time.Minute)
 			s.links = append(s.links, s.prepareLinkOfRelease050(firstKey, s.signChange(1).Policy))
-			s.records = append(s.records, s.signSpendingRequest())
+			s.records = append(s.records, s.signSpendingRequest(0, uint64(time.Now().Add(time.Minute).UnixMilli())))
 			s.selectVersionNow(protocol.Version7)
+			s.deliverRecord(s.records[0])
 			for range stepCount {
 				s.runStep()
 			}
@@ -182,7 +222,7 @@ func TestNoRemovedKeyRegainsARightInAnyOrderOfSignatures(t *testing.T) {
 		})
 	}
 	for _, kind := range []string{"API", "*record.ExtendChain", "*record.SpendingRequest", "*record.Enroll",
-		"*record.CancelEnrollment"} {
+		"*record.CancelEnrollment", "*record.ConsumeApprovals", "fast link"} {
 		if counts[kind+" true"] == 0 || counts[kind+" false"] == 0 {
 			t.Errorf("the outcomes are %v, expected that each of %s is accepted and refused", counts, kind)
 		}

@@ -124,7 +124,9 @@ func TestReturnedLinkVoidsTheApprovalOfAnUnlistedApprover(t *testing.T) {
 		voided := protocoltest.Require(client.ParseSignatureRequest(bytes.ReplaceAll(createRequest().Encode(),
 			encodeApprover("second approver"), encodeApprover("third approver"))))
 		time.Sleep(time.Minute)
-		s.fixture.CommitCommand(s.newLinkCommand(s.prepareLink(t, "returned", &restored)))
+		lost := removeBinding(s.prepareLink(t, "returned", &restored))
+		s.commitLastResortNow()
+		s.fixture.CommitCommand(s.newLinkCommand(lost))
 		time.Sleep(time.Minute)
 		protocoltest.Require(host.EnrollApprovers(t.Context(), derivePublicKey("next"), extended, recoveryKey))
 		requireResult(voided, "voids its approval")

@@ -89,6 +89,13 @@ func (l *ChainLink) ComputeDigest(rootDigest Digest) Digest {
 	return ComputeDigest("credential-link", rootDigest[:], encodeInteger(l.Sequence), l.SpendingKey)
 }
 
+// ComputeBindingDigest returns what the recovery key signs to let l replace predecessor and no other link. branch is
+// that of the latest recovery with a loss, or zero.
+func (l *ChainLink) ComputeBindingDigest(rootDigest Digest, predecessor *ChainLink, branch BranchID) Digest {
+	linkDigest, predecessorDigest := l.ComputeDigest(rootDigest), predecessor.ComputeDigest(rootDigest)
+	return ComputeDigest("link-binding", linkDigest[:], predecessorDigest[:], branch[:])
+}
+
 // HasSameStatement reports whether other differs at most in its signature.
 func (l *ChainLink) HasSameStatement(other *ChainLink) bool {
 	return l.ComputeDigest(Digest{}) == other.ComputeDigest(Digest{})

@@ -49,6 +49,7 @@ var bodyKinds = wire.NewUnion(map[uint8]Body{
 	56: (*approvedRequest)(nil),
 	57: (*epochRequest)(nil),
 	58: (*ConsumeApprovals)(nil),
+	59: (*boundLink)(nil),
 	60: (*AcceptLoss)(nil),
 	61: (*limitedBackup)(nil),
 	62: (*SignedResumption)(nil),

@@ -75,9 +75,12 @@ type ExtendChain struct {
 	// IsReturned is set if an operator has returned the link after a lossy recovery, from protocol version 6. Nobody
 	// signs it.
 	IsReturned bool
+	// Binding, if set, is the recovery key's signature of protocol.ChainLink.ComputeBindingDigest. It exists from protocol
+	// version 7, and a returned link has none.
+	Binding *protocol.SpendingSignature
 }
 
-// Transcode implements wire.Value. It omits IsReturned.
+// Transcode implements wire.Value. It omits IsReturned and Binding.
 func (e *ExtendChain) Transcode(c *wire.Codec) { e.Chain.Transcode(c) }
 
 // CancelEnrollment discards a pending credential.

@@ -38,6 +38,9 @@ func selectVariant(body Body) Body {
 	case *RequestRedraw:
 		return chooseBody(body.Approval != nil, (*approvedRedraw)(body), body)
 	case *ExtendChain:
+		if body.Binding != nil {
+			return (*boundLink)(body)
+		}
 		return chooseBody(body.IsReturned, (*returnedLink)(body), body)
 	case *Backup:
 		return chooseBody(body.Counted != nil, (*limitedBackup)(body), body)
@@ -71,6 +74,7 @@ type (
 	approvedRedraw  RequestRedraw
 	limitedBackup   Backup
 	returnedLink    ExtendChain
+	boundLink       ExtendChain
 )
 
 func (i *verifiedIssue) getBase() Body   { return (*Issue)(i) }
@@ -85,6 +89,7 @@ func (r *approvedClosing) getBase() Body { return (*RequestClosing)(r) }
 func (r *approvedRedraw) getBase() Body  { return (*RequestRedraw)(r) }
 func (b *limitedBackup) getBase() Body   { return (*Backup)(b) }
 func (e *returnedLink) getBase() Body    { return (*ExtendChain)(e) }
+func (e *boundLink) getBase() Body       { return (*ExtendChain)(e) }
 
 // Transcode implements wire.Value.
 func (o *pinnedOpen) Transcode(c *wire.Codec) {
@@ -158,4 +163,10 @@ func (e *returnedLink) Transcode(c *wire.Codec) {
 	if c.IsDecoding() {
 		e.IsReturned = true
 	}
+}
+
+// Transcode implements wire.Value.
+func (e *boundLink) Transcode(c *wire.Codec) {
+	e.getBase().Transcode(c)
+	transcodeRequired(c, &e.Binding)
 }

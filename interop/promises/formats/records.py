@@ -237,7 +237,7 @@ def decode_credential_record(record: Record, kind: int, decoder: Decoder) -> Non
         record.kind = "activate" if decoder.read_uint() else "start_delay"
     elif kind in (43, 47, 56, 57):
         decode_request(record, kind, decoder)
-    elif kind in (46, 53):
+    elif kind in (46, 53, 59):
         record.kind = "replace"
         decode_chain(record, decoder)
 

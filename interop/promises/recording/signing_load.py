@@ -182,13 +182,23 @@ class SigningLoad:
             + encode_bytes(tenant.links[0].signer.public_key)
             + encode_bytes(tenant.recovery_key.public_key),
         )
+        digest = compute_digest("credential-link", root, encode_uint(sequence), spending_key)
         body = {
             "sequence": sequence,
             "spending_key": encode_base64(spending_key),
-            "signature": signer.sign_digest(
-                compute_digest("credential-link", root, encode_uint(sequence), spending_key)
-            ),
+            "signature": signer.sign_digest(digest),
         }
+        call = tenant.read_credentials()
+        if call.credentials and call.details.get("binding_branch"):
+            predecessor = compute_digest(
+                "credential-link",
+                root,
+                encode_uint(int(call.details.get("link_sequence", 0))),
+                bytes.fromhex(call.credentials.active_key),
+            )
+            body["binding_signature"] = signer.sign_digest(
+                compute_digest("link-binding", digest, predecessor, bytes.fromhex(call.details["binding_branch"]))
+            )
         return body, {
             "sequence": sequence,
             "spending_key": spending_key.hex(),

@@ -56,6 +56,9 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 		return nil, newRejection(ErrStale, "the link's sequence is %d, expected more than %d", link.Sequence,
 			current.Sequence)
 	}
+	if err := checkLinkBinding(view, e, enrollment); err != nil {
+		return nil, err
+	}
 	if view.Rules.OrdersLinksByTime {
 		if err := checkLinkTime(view, e); err != nil {
 			return nil, err
@@ -73,7 +76,40 @@ func prepareExtendChain(view *View, e *record.ExtendChain) (mutation, error) {
 	if !view.Rules.IgnoresRecoveryKeyCertificate {
 		err = cmp.Or(err, checkTenantSigningKey(view, root.Tenant, root.RecoveryKey))
 	}
-	return func(t *transaction) { t.putEnrollment(enrollment) }, err
+	return func(t *transaction) {
+		if e.Binding != nil {
+			enrollment.BoundLinkIndex = t.index
+		}
+		t.putEnrollment(enrollment)
+	}, err
+}
+
+// checkLinkBinding rejects a link whose signer may not have known of the highest link, or of the latest loss. It uses
+// no clock. See journal/link-bindings.md.
+func checkLinkBinding(view *View, e *record.ExtendChain, enrollment *Enrollment) error {
+	root, link, current := &e.Chain.Root, e.Chain.GetHighestLink(), enrollment.Chain.GetHighestLink()
+	loss := view.GetLatestLoss()
+	if e.Binding == nil {
+		// Operators store no bindings. Once the tenant has bound a link to the loss, they return only lost approvers.
+		isReturnable := loss.Index > enrollment.BoundLinkIndex ||
+			loss.Index > 0 && bytes.Equal(link.SpendingKey, current.SpendingKey)
+		if enrollment.BoundLinkIndex == 0 || e.IsReturned && isReturnable {
+			return nil
+		}
+		return newRejection(ErrInvalid, "link %d has no binding_signature, which tenant %q needs since ledger index %d; "+
+			"upgrade the host and the machine with the recovery key, and repeat the request if it is still intended",
+			link.Sequence, root.Tenant, enrollment.BoundLinkIndex)
+	}
+	if !view.Rules.BindsLinksToPredecessor {
+		return newRejection(ErrInvalid, "a binding_signature needs protocol version 7")
+	}
+	digest := link.ComputeBindingDigest(root.ComputeDigest(view.Genesis.ClusterID), &current, loss.GetBranchID())
+	if !bytes.Equal(e.Binding.Key, root.RecoveryKey) || e.Binding.VerifyDigest(digest) != nil {
+		return newRejection(ErrInvalid, "link %d is not bound to link %d, which has made %x the spending key, and to the "+
+			"latest last resort; see `keyforge spending-key status`, and repeat the request if it is still intended",
+			link.Sequence, current.Sequence, current.SpendingKey)
+	}
+	return nil
 }
 
 // checkLinkTime rejects a link that holders refuse. The tenant must have a chain.

@@ -47,6 +47,8 @@ type Enrollment struct {
 	// PendingRecoveryKey is set if Pending will start a chain, and IsPendingEndorsed if Active has also signed that.
 	PendingRecoveryKey protocol.SpendingKey
 	IsPendingEndorsed  bool
+	// BoundLinkIndex is the ledger index of the chain's last link with a record.ExtendChain.Binding, or 0.
+	BoundLinkIndex uint64
 }
 
 // Transcode implements wire.Value.
@@ -59,6 +61,9 @@ func (e *Enrollment) Transcode(c *wire.Codec) {
 		wire.Uint(c, &e.ChainIndex)
 		e.PendingRecoveryKey.Transcode(c)
 		c.Bool(&e.IsPendingEndorsed)
+		if c.HasSuffix(e.BoundLinkIndex > 0) {
+			wire.Uint(c, &e.BoundLinkIndex)
+		}
 	}
 }
 

@@ -113,6 +113,8 @@ type Rules struct {
 	MarksReturnedLinks bool
 	// OrdersLinksByTime rejects a link that fails protocol.ChainLink.CheckTimeOrder.
 	OrdersLinksByTime bool
+	// BindsLinksToPredecessor accepts record.ExtendChain.Binding, and requires it of each tenant that has used it.
+	BindsLinksToPredecessor bool
 	// BindsApprovalsToEpoch accepts protocol.SpendingApprovals.PolicyEpoch.
 	BindsApprovalsToEpoch bool
 	// ConsumesApprovals writes table.UsedApprovals, rejects a second record with the same approvals, and accepts
@@ -214,6 +216,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			FillsWitnessSets: since(protocol.Version7),
 
 			SkipsOfflineReplacements: since(protocol.Version7),
+			BindsLinksToPredecessor:  since(protocol.Version7),
 		}
 	}
 	return rules
