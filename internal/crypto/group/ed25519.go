@@ -80,6 +80,7 @@ func (edwardsGroup) ReduceScalar(wide *[64]byte) Scalar {
 const minOwnSumPointCount, minBucketPointCount = 8, 400
 
 func (edwardsGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	requireEqualLengths(scalars, points)
 	if len(points) >= minOwnSumPointCount && len(points) < minBucketPointCount {
 		return SumPreparedProducts(scalars, points, nil, nil)
 	}
@@ -99,6 +100,7 @@ func clearCofactor(dst *curve.EdwardsPoint, p Point) *curve.EdwardsPoint {
 
 // SumSecretProducts removes torsion components for the reason given at edwardsPoint.Multiply.
 func (edwardsGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
+	requireEqualLengths(scalars, points)
 	quotients, cleared := make([]*voiscalar.Scalar, len(scalars)), make([]*curve.EdwardsPoint, len(points))
 	for i, s := range scalars {
 		quotients[i] = divideByCofactor(new(voiscalar.Scalar), s)

@@ -127,6 +127,8 @@ func (s *edwardsSum) storeTotal(total *edwardsPoint) *edwardsPoint {
 // SumPreparedProducts returns MultiplyMany of scalars and points, plus that of preparedScalars and prepared, on
 // Ed25519.
 func SumPreparedProducts(scalars []Scalar, points []Point, preparedScalars []Scalar, prepared []*PreparedPoint) Point {
+	requireEqualLengths(scalars, points)
+	requireEqualLengths(preparedScalars, prepared)
 	s := getEdwardsSum(len(points) * oddMultipleCount)
 	defer s.releaseSum()
 	for index, point := range points {

@@ -44,7 +44,7 @@ type Group interface {
 	// and reduces it modulo the group order.
 	ReduceScalar(wide *[64]byte) Scalar
 	// MultiplyMany returns the sum of scalars[i] * points[i] in variable time.
-	// It is faster for short scalars. The slices must have equal lengths.
+	// It is faster for short scalars. It panics unless the slices have equal lengths.
 	MultiplyMany(scalars []Scalar, points []Point) Point
 	// SumSecretProducts is MultiplyMany in constant time.
 	SumSecretProducts(scalars []Scalar, points []Point) Point
@@ -194,3 +194,10 @@ var (
 	errPointEncoding = fmt.Errorf("%w: not the canonical encoding of a curve point", ErrInvalidPoint)
 	errPointSubgroup = fmt.Errorf("%w: outside the prime-order subgroup", ErrInvalidPoint)
 )
+
+// requireEqualLengths keeps a verification from omitting a term.
+func requireEqualLengths[P any](scalars []Scalar, points []P) {
+	if len(scalars) != len(points) {
+		panic(fmt.Sprintf("group: a sum of products has %d scalars and %d points", len(scalars), len(points)))
+	}
+}

@@ -135,6 +135,30 @@ func TestMultiplyManyMatchesScalarArithmetic(t *testing.T) {
 	})
 }
 
+func TestSumsOfProductsRefuseSlicesOfUnequalLengths(t *testing.T) {
+	for _, g := range []Group{Ed25519Group, Secp256k1Group} {
+		for _, count := range []int{1, 31, 400} {
+			scalars := slices.Repeat([]Scalar{g.NewScalar()}, count+1)
+			points := slices.Repeat([]Point{g.NewPoint()}, count+1)
+			for name, computeSum := range map[string]func(){
+				"MultiplyMany, surplus scalar":      func() { g.MultiplyMany(scalars, points[1:]) },
+				"MultiplyMany, surplus point":       func() { g.MultiplyMany(scalars[1:], points) },
+				"SumSecretProducts, surplus scalar": func() { g.SumSecretProducts(scalars, points[1:]) },
+				"SumSecretProducts, surplus point":  func() { g.SumSecretProducts(scalars[1:], points) },
+			} {
+				t.Run(fmt.Sprintf("%T, %d, %s", g, count, name), func(t *testing.T) {
+					defer func() {
+						if recover() == nil {
+							t.Error("the call has returned, expected a panic")
+						}
+					}()
+					computeSum()
+				})
+			}
+		}
+	}
+}
+
 func TestSecretProductsHaveNoTorsion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := Ed25519Group

@@ -43,6 +43,7 @@ func (g secpGroup) DecodePublicPoint(encoded []byte) (Point, error) { return g.D
 func (secpGroup) ReduceScalar(wide *[64]byte) Scalar { return SetReduced(&scalar{id: Secp256k1}, wide) }
 
 func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
+	requireEqualLengths(scalars, points)
 	if len(points) < minAffinePointCount {
 		return sumFewSecpProducts(scalars, points)
 	}
@@ -50,6 +51,7 @@ func (secpGroup) MultiplyMany(scalars []Scalar, points []Point) Point {
 }
 
 func (secpGroup) SumSecretProducts(scalars []Scalar, points []Point) Point {
+	requireEqualLengths(scalars, points)
 	return new(sumSecretSecpProducts(scalars, points))
 }
 
