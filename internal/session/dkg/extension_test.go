@@ -1,6 +1,7 @@
 package dkg_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 const (
@@ -170,4 +172,73 @@ func TestSingleOmissionsKeepAnOperatorPunctual(t *testing.T) {
 	s := h.cluster.NewSession(group.Ed25519)
 	delayAnswers[*message.DealResponse](h, s, 0b1000000, stragglerDelay)
 	h.requireKey(s, allSeven)
+}
+
+// Member 7 is silent, so the first round takes the whole extension.
+func TestExtensionDelaysNoVerdictForAMalformedDealing(t *testing.T) {
+	const maxVerdictDelay = 300 * time.Millisecond
+	h := newSaturatedHarness(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	malformed := *s.Dealings[0]
+	malformed.Body = malformed.Body[1:]
+	malformed.Header.BodyDigest = protocol.ComputeBodyDigest(malformed.Body)
+	malformed.Header.Signature = h.cluster.GetOperator(s.GetDealer(1)).SigningKey.Sign(s.ComputeHeaderDigest(&malformed.Header))
+	s.Dealings[0] = &malformed
+	delayAnswers[message.Message](h, s, 0b1000000, withheldDelay)
+	delay := h.filter
+	h.filter = func(e *envelope) {
+		substituteDealings(s, e)
+		delay(e)
+	}
+	h.startSession(s)
+	h.loop.Advance(maxVerdictDelay)
+	h.requireEjected(s, 0b1, protocol.OffenseMalformedDealing)
+	if h.loop.Advance(ordinaryDuration - maxVerdictDelay); len(h.outcomes) > 0 {
+		t.Fatal("the session was not extended")
+	}
+}
+
+// Member 7 deals, and then is silent, so the second round takes the whole extension.
+func TestExtensionDelaysNoVerdictForAnInvalidShare(t *testing.T) {
+	const maxVerdictDelay = 400 * time.Millisecond
+	h := newSaturatedHarness(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	s.Dealings[0] = s.CorruptShares(1, 0b10, 1)
+	delayAnswers[*message.AcknowledgementSubmission](h, s, 0b1000000, withheldDelay)
+	delay := h.filter
+	h.filter = func(e *envelope) {
+		substituteDealings(s, e)
+		delay(e)
+	}
+	h.startSession(s)
+	h.loop.Advance(maxVerdictDelay)
+	h.requireEjected(s, 0b1, protocol.OffenseInvalidShare)
+	if h.loop.Advance(ordinaryDuration - maxVerdictDelay); len(h.outcomes) > 0 {
+		t.Fatal("the session was not extended")
+	}
+}
+
+// Each of f colluders is late in one session of five, which keeps it punctual.
+func TestKnownIssueColludersThatTakeTurnsExtendEverySession(t *testing.T) {
+	const colluderCount, roundCount, colluderDelay = 5, 20, 400 * time.Millisecond
+	h := newHarness(t, protocoltest.NewCluster(16, 16, 11))
+	h.arbiter.IsBusy = true
+	shortest := time.Hour
+	for number := range colluderCount * roundCount {
+		s := h.cluster.NewSession(group.Ed25519)
+		delayAnswers[*message.DealResponse](h, s, 1<<(number%colluderCount), colluderDelay)
+		startTime := h.loop.Now()
+		h.startSession(s)
+		if h.loop.Advance(2 * time.Second); h.outcomes[s.SessionID] == nil {
+			t.Fatalf("session %d has not closed", number)
+		}
+		shortest = min(shortest, h.closeTime-startTime)
+	}
+	knownissue.Bug{Name: "colluders-extend-every-session"}.ExpectFailure(t, func() error {
+		if shortest > colluderDelay+2*saturatedDelay {
+			return fmt.Errorf("each of %d sessions has waited for a colluder, the shortest for %v",
+				colluderCount*roundCount, shortest)
+		}
+		return nil
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -14,6 +15,8 @@ const (
 	dealingBatchSize = 8
 	// maxDealingCount is how many different dealings of one dealer a session validates. Two prove an equivocation.
 	maxDealingCount = 2
+	// extendedValidationDelay bounds the time for which an extended wait delays the verdict for a malformed dealing.
+	extendedValidationDelay = 100 * time.Millisecond
 )
 
 // addDealing takes a dealing only from its dealer.
@@ -47,9 +50,11 @@ func (s *dealerState) isKnown(dealing *protocol.Dealing) bool {
 }
 
 // isValidationDue reports whether to validate before the first round ends. One batch takes less processor time than
-// several, so a runner without idle cores does so only for a session that may abort.
+// several, so a runner without idle cores does so only for a session that may abort, or whose wait is extended.
 func (d *dispute) isValidationDue() bool {
-	return d.hasIdleCores && len(d.unvalidated) >= dealingBatchSize || d.lastRetransmitTime > 0
+	return d.hasIdleCores && len(d.unvalidated) >= dealingBatchSize || d.lastRetransmitTime > 0 ||
+		d.isExtended && len(d.unvalidated) > 0 &&
+			d.hasPassed(d.dealers[d.unvalidated[0].Header.Dealer-1].arrivalTime+extendedValidationDelay)
 }
 
 // collectDealings ends the first round once it holds t valid dealings, and has all or has waited for the others.
