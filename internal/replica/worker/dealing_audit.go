@@ -45,8 +45,9 @@ type dealingAuditor struct {
 }
 
 type dealingAudit struct {
-	members  []protocol.Member
-	dealings []message.UncheckedDealing
+	members   []protocol.Member
+	isReshare bool
+	dealings  []message.UncheckedDealing
 	// unanswered lists the dealers whose headers no member has answered in the session.
 	unanswered protocol.IndexSet
 }
@@ -76,7 +77,8 @@ func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
 		a.node.sender.Send(to, m)
 		return
 	}
-	audit := &dealingAudit{members: signed.Descriptor.Members, dealings: slices.Clone(unused.Dealings)}
+	audit := &dealingAudit{members: signed.Descriptor.Members, isReshare: signed.Descriptor.IsReshare(),
+		dealings: slices.Clone(unused.Dealings)}
 	for _, unchecked := range audit.dealings {
 		if unchecked.CheckedBy == 0 {
 			audit.unanswered.Add(unchecked.Dealing.Header.Dealer)
@@ -153,7 +155,9 @@ func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingA
 	all, unused := protocol.NewIndexRange(len(audit.members)), &message.UnusedDealings{SessionID: id}
 	for _, unchecked := range audit.dealings {
 		for member := range (all &^ unchecked.CheckedBy).All() {
-			if !a.admitForwarding(audit.members[member-1].SigningKey) {
+			// Reshares keep an absent member for longer than any budget lasts.
+			key := audit.members[member-1].SigningKey
+			if isKeptAbsent := audit.isReshare && !(nodeHost{a.node}).IsConnected(key); !isKeptAbsent && !a.admitForwarding(key) {
 				unchecked.CheckedBy.Add(member)
 			}
 		}

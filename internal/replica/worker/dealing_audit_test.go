@@ -24,10 +24,24 @@ func (c *forwardingCounter) Send(_ signature.PublicKey, m message.Message) {
 	}
 }
 
+const silent, absent = 2, 3
+
 func TestMemberThatNeverRespondsUsesOnlyItsOwnForwardingBudget(t *testing.T) {
-	const silent, absent = 2, 3
+	requireForwardedDealings(t, false, forwardingCounter{silent: forwardingBurst, absent: 1})
+}
+
+func TestResharesThatKeepADisconnectedMemberUseNoForwardingBudget(t *testing.T) {
+	requireForwardedDealings(t, true, forwardingCounter{silent: 2*forwardingBurst + 1, absent: 1})
+}
+
+// requireForwardedDealings runs a worker without links. The member silent answers no audit, and absent all but the last.
+func requireForwardedDealings(t *testing.T, isReshare bool, expected forwardingCounter) {
 	cluster := protocoltest.NewCluster(4, 4, 3)
 	session := cluster.NewSession(group.Ed25519)
+	descriptor := *session.Descriptor
+	if isReshare {
+		descriptor.Generation, descriptor.Previous = 1, &protocol.PreviousGeneration{Members: descriptor.Members}
+	}
 	var loop eventloop.Virtual
 	var counts forwardingCounter
 	n := NewNode(NodeOptions{Authority: protocol.NewAuthorityTracker(cluster.Genesis), Loop: &loop, Sender: &counts,
@@ -35,7 +49,7 @@ func TestMemberThatNeverRespondsUsesOnlyItsOwnForwardingBudget(t *testing.T) {
 	n.state.SendDelay = time.Millisecond
 	for number := range 2*forwardingBurst + 1 {
 		id := protocol.SessionID{byte(number), byte(number >> 8)}
-		n.auditor.descriptors.Add(id, &protocol.SignedDescriptor{Descriptor: *session.Descriptor})
+		n.auditor.descriptors.Add(id, &protocol.SignedDescriptor{Descriptor: descriptor})
 		n.auditor.Send(n.replicaKey, &message.UnusedDealings{SessionID: id,
 			Dealings: []message.UncheckedDealing{{Dealing: &protocol.Dealing{Header: protocol.Header{Dealer: 1}}}}})
 		for member := range session.GetAllIndices().All() {
@@ -47,7 +61,7 @@ func TestMemberThatNeverRespondsUsesOnlyItsOwnForwardingBudget(t *testing.T) {
 		loop.Advance(10 * time.Millisecond)
 	}
 	loop.Advance(2 * auditTimeout)
-	if expected := (forwardingCounter{silent: forwardingBurst, absent: 1}); counts != expected {
+	if counts != expected {
 		t.Errorf("the forwarded dealings per member are %v, expected %v", counts[1:5], expected[1:5])
 	}
 }

@@ -103,14 +103,14 @@ func (c *collector) addDealings(
 	}
 	var result *inspection
 	c.OffloadRead(func(view Ledger) (err error) {
-		result, err = inspectDealings(view, id, dealings)
+		result, err = inspectDealings(view, id, dealings, source != c.ReplicaIndex)
 		return err
 	}, func() {
 		switch {
 		case result == nil && onUnknown != nil:
 			onUnknown()
 		case result != nil:
-			result.dealings, result.isCopy = c.removeRepeated(result, source), source != c.ReplicaIndex
+			result.dealings = c.removeRepeated(result, source)
 			c.handleInspection(result)
 		}
 	})
@@ -189,7 +189,7 @@ func (c *collector) inspectWaiting(id protocol.SessionID) {
 	s.waiting = nil
 	var result *inspection
 	c.OffloadRead(func(view Ledger) (err error) {
-		result, err = inspectDealings(view, id, waiting)
+		result, err = inspectDealings(view, id, waiting, false)
 		return err
 	}, func() {
 		if result != nil {

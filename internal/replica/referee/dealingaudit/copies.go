@@ -24,7 +24,7 @@ const (
 // originalDealing is a stored dealing that no other replica is known to hold.
 type originalDealing struct {
 	dealing *protocol.Dealing
-	audit   *audit
+	id      auditID
 	// uncopied lists the members that may still need a copy.
 	uncopied protocol.IndexSet
 }
@@ -38,13 +38,18 @@ func (s *sender) scheduleCopies(members []protocol.Member, originals []originalD
 
 func (s *sender) sendCopies(members []protocol.Member, originals []originalDealing) {
 	all, replicas := protocol.NewIndexRange(len(members)), s.selectCopyHolders()
-	copies := &message.UnusedDealings{SessionID: originals[0].audit.sessionID}
+	copies := &message.UnusedDealings{SessionID: originals[0].id.sessionID}
 	for position := range originals {
 		original := &originals[position]
+		stored, err := readAudit(s.Store, original.id)
+		if err != nil {
+			s.ReportFailure(err)
+			return
+		}
 		unchecked := message.UncheckedDealing{Dealing: original.dealing, CheckedBy: all}
 		for index := range original.uncopied.All() {
 			switch operator := members[index-1].Operator; {
-			case !slices.Contains(original.audit.members, operator):
+			case !slices.Contains(stored.members, operator):
 			case len(replicas) == 0 || s.Now()-s.queues[operator].responseTime < copyDelay:
 				continue
 			case s.admitCopy(operator):

@@ -3,6 +3,7 @@ package dealingaudit_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestValidLateDealingIsAuditedOnceAndAForgedOneNever(t *testing.T) {
 
 // One replica gets all late dealings, and one member answers none of its requests.
 func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
-	const queueLength, keyCount, overflowCount = 512, 520, 3
+	const queueLength, keyCount, earlyCount = 512, 520, 515
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	silent, replica := c.Genesis.Operators[1].SigningKey, c.Followers[0]
 	isSilent := true
@@ -81,7 +82,7 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 			refereetest.HasType[*message.UnusedDealings](m) && m.From == replica.GetIdentityKey() && m.To != m.From
 	})
 	for index := range keyCount {
-		if index == queueLength+overflowCount { // The queue has been full for 30 s after this.
+		if index == earlyCount { // The later sessions find a queue that has long been full.
 			c.Loop.Advance(40 * time.Second)
 		}
 		c.StartCreate(c.Leader, fmt.Sprint(index))
@@ -100,20 +101,30 @@ func TestMemberThatNeverRespondsFillsOnlyItsOwnQueue(t *testing.T) {
 	}
 	c.RequireEqual("the sessions that a correct member has audited", countResponses(2), keyCount)
 	c.RequireEqual("the sessions that the silent member was sent", countResponses(1), 1)
-	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"),
-		keyCount-queueLength-overflowCount)
+	c.RequireEqual("the dropped dealings", c.GetMetric(replica, "referee_dropped_dealings_total"), 0)
 	copyCount := 0
 	for _, m := range c.Sent {
 		if refereetest.HasType[*message.UnusedDealings](m) && m.IsDropped {
 			copyCount++
 		}
 	}
-	if copyCount < 2*queueLength || copyCount > 2*(queueLength+overflowCount) {
+	if copyCount < 2*queueLength || copyCount > 2*keyCount {
 		t.Errorf("the replica has sent %d copies, expected two of each stored dealing", copyCount)
 	}
+	requireNotice := func(isExpected bool) {
+		t.Helper()
+		problems := fmt.Sprint(replica.GetStatus().Problems)
+		if strings.Contains(problems, "wait for each of 1 operator: "+c.Genesis.Operators[1].Name) != isExpected {
+			t.Errorf("the problems are %s, expected a notice about the silent member: %t", problems, isExpected)
+		}
+	}
+	requireNotice(false)
+	c.Loop.Advance(10 * time.Minute)
+	requireNotice(true)
 	isSilent = false
 	c.Loop.Advance(70 * time.Second)
-	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), queueLength+overflowCount)
+	c.RequireEqual("the sessions that it has audited in the end", countResponses(1), keyCount)
+	requireNotice(false)
 }
 
 func TestMemberWithoutTheEpochKeepsOnlyItsLatestAudits(t *testing.T) {

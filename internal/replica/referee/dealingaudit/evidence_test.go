@@ -79,6 +79,23 @@ func TestDifferentLateDealingsEjectTheirDealerAcrossARestartOfAllMembers(t *test
 	waitForEjection(c)
 }
 
+func TestCrashOfAllMembersJustAfterAnAuditHidesNoConflict(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	session, response := withholdDealing(c, "vault")
+	dealer := c.Genesis.Operators[0].SigningKey
+	c.SendMessage(dealer, c.Followers[0].GetIdentityKey(), response)
+	c.WaitUntil("all members have responded", time.Second, func() bool {
+		return len(refereetest.ListSent[*message.DealingAuditResponse](c)) == len(c.Genesis.Operators)-1
+	})
+	c.Loop.Advance(20 * time.Millisecond)
+	for id := range c.Genesis.Operators {
+		c.RestartOperator(protocol.OperatorID(id))
+	}
+	c.Loop.Advance(5 * time.Second)
+	c.SendMessage(dealer, c.Followers[1].GetIdentityKey(), corruptShare(c, session, *response, 0))
+	waitForEjection(c)
+}
+
 // The audit of the second session must not wait for that of the first.
 func TestMemberWithoutTheEpochAuditsOnceItsKeyFileIsRestored(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})

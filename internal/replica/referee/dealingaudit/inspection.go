@@ -28,10 +28,12 @@ type inspection struct {
 	expiredCount int
 }
 
-// inspectDealings returns nil if view lacks the session with id, and no dealing of a pruned one. It is safe outside the
-// loop.
-func inspectDealings(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
-	switch result, err := inspectSession(view, id, dealings); {
+// inspectDealings returns nil if view lacks the session with id, and no dealing of a pruned one. It takes copies of any
+// age, and is safe outside the loop.
+func inspectDealings(
+	view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing, isCopy bool,
+) (*inspection, error) {
+	switch result, err := inspectSession(view, id, dealings, isCopy); {
 	case errors.Is(err, ledger.ErrPruned):
 		return &inspection{expiredCount: len(dealings)}, nil
 	case errors.Is(err, ledger.ErrNotFound):
@@ -41,14 +43,16 @@ func inspectDealings(view Ledger, id protocol.SessionID, dealings []message.Unch
 	}
 }
 
-func inspectSession(view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing) (*inspection, error) {
+func inspectSession(
+	view Ledger, id protocol.SessionID, dealings []message.UncheckedDealing, isCopy bool,
+) (*inspection, error) {
 	session, err := view.FindSession(id)
 	if err != nil {
 		return nil, err
 	}
-	result := &inspection{closeIndex: session.CloseIndex}
+	result := &inspection{closeIndex: session.CloseIndex, isCopy: isCopy}
 	if session.State != state.SessionOpen {
-		if view.GetSize()-session.CloseIndex > maxSessionAge {
+		if !isCopy && view.GetSize()-session.CloseIndex > maxSessionAge {
 			result.expiredCount = len(dealings)
 			return result, nil
 		}

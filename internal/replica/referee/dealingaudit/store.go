@@ -25,11 +25,20 @@ const requestPrefix = "DealingAuditRequest/"
 
 func buildRequestKey(id protocol.SessionID) []byte { return append([]byte(requestPrefix), id[:]...) }
 
-// audit describes one stored dealing.
-type audit struct {
+type auditID struct {
 	sessionID  protocol.SessionID
 	closeIndex uint64
 	dealer     protocol.Index
+}
+
+// sortAudits puts ids in the order of their sessions' closing records.
+func sortAudits(ids []auditID) {
+	slices.SortStableFunc(ids, func(a, b auditID) int { return cmp.Compare(a.closeIndex, b.closeIndex) })
+}
+
+// audit describes one stored dealing.
+type audit struct {
+	auditID
 	// members lists the operators that have yet to check the dealing.
 	members []protocol.OperatorID
 }
@@ -41,7 +50,7 @@ func (a *audit) Transcode(c *wire.Codec) {
 	wire.UintList(c, &a.members, protocol.MaxCommitteeSize)
 }
 
-func (a *audit) buildKey(prefix string) []byte {
+func (a auditID) buildKey(prefix string) []byte {
 	return slices.Concat([]byte(prefix), a.sessionID[:], []byte{byte(a.dealer)})
 }
 
@@ -62,15 +71,56 @@ func (d storedDealing) Transcode(c *wire.Codec) {
 	d.Hints.Transcode(c)
 }
 
-// readAudits returns the stored audits in the order of their sessions' closing records.
-func readAudits(store kv.Reader) (audits []*audit, err error) {
-	prefix := []byte(auditPrefix)
-	err = store.Scan(prefix, kv.ComputePrefixEnd(prefix), func(_, value []byte) (bool, error) {
-		audits = append(audits, new(audit))
-		return true, wire.Decode(value, audits[len(audits)-1])
+// readAudit returns an audit without members if store lacks the row.
+func readAudit(store kv.Reader, id auditID) (*audit, error) {
+	stored := &audit{auditID: id}
+	encoded, err := store.Get(id.buildKey(auditPrefix))
+	if errors.Is(err, kv.ErrNotFound) {
+		return stored, nil
+	} else if err == nil {
+		err = wire.Decode(encoded, stored)
+	}
+	return stored, wrapStorageError(err)
+}
+
+// scanAudits visits the audits from the key start, or all if that is nil. It returns the key of the audit for which
+// visit has returned false, or nil.
+func scanAudits(store kv.Reader, start []byte, visit func(*audit) bool) (next []byte, err error) {
+	if start == nil {
+		start = []byte(auditPrefix)
+	}
+	err = store.Scan(start, kv.ComputePrefixEnd([]byte(auditPrefix)), func(key, value []byte) (bool, error) {
+		stored := new(audit)
+		if err := wire.Decode(value, stored); err != nil {
+			return false, err
+		}
+		if !visit(stored) {
+			next = slices.Clone(key)
+		}
+		return next == nil, nil
 	})
-	slices.SortStableFunc(audits, func(a, b *audit) int { return cmp.Compare(a.closeIndex, b.closeIndex) })
-	return audits, wrapStorageError(err)
+	return next, wrapStorageError(err)
+}
+
+// removeMember ends an audit for operator. It deletes the request of a session together with its last dealing.
+func removeMember(batch kv.ReadWriter, id auditID, operator protocol.OperatorID) error {
+	stored, err := readAudit(batch, id)
+	if err != nil {
+		return err
+	}
+	stored.members = slices.DeleteFunc(stored.members, func(member protocol.OperatorID) bool { return member == operator })
+	if stored.writeRow(batch); len(stored.members) > 0 {
+		return nil
+	}
+	prefix, hasOtherDealing := append([]byte(auditPrefix), id.sessionID[:]...), false
+	err = batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(_, _ []byte) (bool, error) {
+		hasOtherDealing = true
+		return false, nil
+	})
+	if !hasOtherDealing {
+		batch.Delete(buildRequestKey(id.sessionID))
+	}
+	return wrapStorageError(err)
 }
 
 // readEmptyRequest returns nil for a session whose dealings a release before protocol version 7 has stored.

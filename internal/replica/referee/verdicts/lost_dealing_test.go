@@ -11,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 var errCheaterRemains = errors.New("the dealer of an invalid share is not ejected 30 s after its victim has returned")
@@ -57,8 +56,10 @@ func TestUnusedDealingOutlastsTheLossOfOneReplica(t *testing.T) {
 
 // cheatAfterLateDealings lets operator 0 send validCount valid dealings, and then one with an invalid share for
 // operator 1. All reach one follower after their sessions, while operator 1 receives no audit. The invalid
-// one follows after pause.
-func cheatAfterLateDealings(c *refereetest.Cluster, validCount int, pause time.Duration) error {
+// one follows after pause. fault, unless it is nil, precedes the victim's return.
+func cheatAfterLateDealings(
+	c *refereetest.Cluster, validCount int, pause time.Duration, fault func(*refereetest.Cluster),
+) error {
 	const dealingDelay = 5 * time.Second
 	cheater, victim := c.Genesis.Operators[0], c.Genesis.Operators[1]
 	c.Intercept = func(m *refereetest.Message) {
@@ -89,6 +90,9 @@ func cheatAfterLateDealings(c *refereetest.Cluster, validCount int, pause time.D
 	}
 	c.Loop.Advance(2 * dealingDelay)
 	c.RequireEqual("the verdict count during the victim's absence", len(c.Leader.GetView().Registry.Verdicts), 0)
+	if fault != nil {
+		fault(c)
+	}
 	c.Intercept = nil
 	c.RestartOperator(1)
 	if c.Loop.Advance(30 * time.Second); !c.Leader.GetView().Registry.IsEjected(cheater.SigningKey) {
@@ -101,17 +105,58 @@ func TestValidDealingsDoNotDisplaceTheAuditOfAnInvalidOne(t *testing.T) {
 	const queueLength = 512
 	t.Run("control", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		c.RequireSuccess(cheatAfterLateDealings(c, queueLength-1, 0))
+		c.RequireSuccess(cheatAfterLateDealings(c, queueLength-1, 0, nil))
 	})
 	t.Run("full queue", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		c.RequireSuccess(cheatAfterLateDealings(c, queueLength, 0))
+		c.RequireSuccess(cheatAfterLateDealings(c, queueLength, 0, nil))
 	})
 }
 
-func TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession(t *testing.T) {
-	c := refereetest.StartCluster(t, refereetest.Options{})
-	knownissue.Bug{Name: "full-audit-queue-hides-a-cheat"}.ExpectFailure(t, func() error {
-		return cheatAfterLateDealings(c, 512, time.Minute)
-	})
+func TestFullAuditQueueHidesNoCheatOfALaterSession(t *testing.T) {
+	for name, fault := range map[string]func(*refereetest.Cluster){
+		"running replicas":   nil,
+		"restarted replicas": func(c *refereetest.Cluster) { c.RestartAllReplicas(); c.WaitForLeader() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			c.RequireSuccess(cheatAfterLateDealings(c, 600, time.Minute, fault))
+		})
+	}
+}
+
+// listAuditors returns the indices of the replicas that send the victim a request within the longest retry delay.
+func (r *invalidShareRun) listAuditors() (indices []int) {
+	r.Sent = nil
+	r.Loop.Advance(time.Minute + time.Second)
+	for _, m := range r.Sent {
+		index := protocol.FindParty(r.Genesis.Referees, m.From)
+		if m.To == r.victim && refereetest.HasType[*message.DealingAuditRequest](m) && !slices.Contains(indices, index) {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+func TestUnusedDealingOutlastsTheSuccessiveLossOfAllDisks(t *testing.T) {
+	r := startAbsentVictimRun(t)
+	for index := range r.Replicas {
+		r.Loop.Advance(90 * time.Second)
+		r.ReplaceDisk(index)
+	}
+	r.Loop.Advance(10 * time.Second)
+	r.WaitForLeader()
+	r.requireLaterEjection(r.restartVictim)
+}
+
+func TestHolderThatRestartsBeforeItsCopiesAreDueStillSendsThem(t *testing.T) {
+	r := startAbsentVictimRun(t)
+	r.Loop.Advance(time.Second)
+	r.RestartAllReplicas()
+	r.RequireEqual("the number of copies before the restart", len(slices.DeleteFunc(r.Sent, func(m *refereetest.Message) bool {
+		return m.From == m.To || !refereetest.HasType[*message.UnusedDealings](m)
+	})), 0)
+	if auditors := r.listAuditors(); len(auditors) < 3 {
+		t.Errorf("the replicas %v hold the dealing, expected at least 3", auditors)
+	}
 }

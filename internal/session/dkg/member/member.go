@@ -31,7 +31,7 @@ type Host interface {
 	// ReserveRecipients adds recipients to those for which the operator has justified in session, if the union has at
 	// most f members. It returns recipients then, and otherwise the earlier ones, or 0 after a failure.
 	ReserveRecipients(session *protocol.Session, recipients protocol.IndexSet) protocol.IndexSet
-	// RequestSync calls done inside the loop, once all reservations and evidence so far are durable.
+	// RequestSync calls done inside the loop, once all reservations, evidence and audited headers so far are durable.
 	RequestSync(done func())
 	// GetOutcomeCursor returns the ledger index up to which the operator has handled its outcomes, and whether that is
 	// the end of its stream. The stream ends with the certified entries.
