@@ -36,7 +36,7 @@ The majority's delay is the right scale because faulty members cannot raise it, 
 
 ## Still possible
 
-- Ten colluders that take turns, so that each is late in at most a fifth of its sessions, and that answer just within the extension, delay every key of a busy cluster by it. They cause no work, and the extension shrinks with the load. This is from reading, and is not measured.
+- Ten colluders that take turns, so that each is late in at most a fifth of its sessions, and that answer just within the extension, delay every key of a busy cluster by it. They cause no work, and the extension shrinks with the load. [A test](bugs/extended-wait-delays-a-verdict.md#what-remains) shows it.
 - One faulty member per committee uses up a runner's debt, so that honest members then rarely get an extension.
 - An idle cluster has no extension, because the p99 beside ten faulty members leaves no time for one. `TestKnownIssueLateHonestDealerIsLeftOut` still shows that case.
 - Beside encryptions for ten recipients, the size limit still omits dealers.

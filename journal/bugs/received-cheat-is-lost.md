@@ -42,6 +42,8 @@ By counting, and not measured:
 
 ## What remains
 
+> **Superseded** by [a later fix](full-audit-queue-hides-a-cheat.md): the queue continues on disk.
+
 A member that stays in the draw, and checks fewer dealings than arrive, is not shown all. Nor is an absent one that reshares keep: each leaves up to ten honest dealings unused. We had overlooked that case, until a script's check of the dropped dealings failed. In its run on real processes, four keys kept a killed operator, and two replicas had cut its queue after about 20 reshares of each. Dealers can also cause it by exceeding the rate of the audits, or a worker's budgets. No design avoids it with bounded resources: only its recipient can tell an invalid share from a valid one, so among more dealings than can be sent or stored, any dropped one may be the cheat. A random linear combination would detect the cheat, but only the signed body convicts. Such a dealing is in no key, and has the effect of silence. `TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession` shows the limit. A larger queue would only move it.
 
 A dealing has one holder until it is copied, which takes 2 s after its session has closed.

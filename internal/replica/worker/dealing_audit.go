@@ -157,7 +157,8 @@ func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingA
 		for member := range (all &^ unchecked.CheckedBy).All() {
 			// Reshares keep an absent member for longer than any budget lasts.
 			key := audit.members[member-1].SigningKey
-			if isKeptAbsent := audit.isReshare && !(nodeHost{a.node}).IsConnected(key); !isKeptAbsent && !a.admitForwarding(key) {
+			isKeptAbsent := audit.isReshare && !(nodeHost{a.node}).IsConnected(key)
+			if !isKeptAbsent && !a.admitForwarding(key) {
 				unchecked.CheckedBy.Add(member)
 			}
 		}

@@ -182,7 +182,8 @@ func TestExtensionDelaysNoVerdictForAMalformedDealing(t *testing.T) {
 	malformed := *s.Dealings[0]
 	malformed.Body = malformed.Body[1:]
 	malformed.Header.BodyDigest = protocol.ComputeBodyDigest(malformed.Body)
-	malformed.Header.Signature = h.cluster.GetOperator(s.GetDealer(1)).SigningKey.Sign(s.ComputeHeaderDigest(&malformed.Header))
+	dealerKey := h.cluster.GetOperator(s.GetDealer(1)).SigningKey
+	malformed.Header.Signature = dealerKey.Sign(s.ComputeHeaderDigest(&malformed.Header))
 	s.Dealings[0] = &malformed
 	delayAnswers[message.Message](h, s, 0b1000000, withheldDelay)
 	delay := h.filter

@@ -63,7 +63,8 @@ func readCopies(view Ledger, store kv.Reader, start []byte) (_ *message.UnusedDe
 		if len(audits) > 0 && stored.sessionID != copies.SessionID {
 			return false
 		}
-		copies.SessionID, audits, keys = stored.sessionID, append(audits, stored), append(keys, stored.buildKey(dealingPrefix))
+		copies.SessionID, audits = stored.sessionID, append(audits, stored)
+		keys = append(keys, stored.buildKey(dealingPrefix))
 		return true
 	}); err != nil || len(audits) == 0 {
 		return copies, nil, err
@@ -75,7 +76,9 @@ func readCopies(view Ledger, store kv.Reader, start []byte) (_ *message.UnusedDe
 		return copies, nil, err
 	}
 	for _, stored := range audits {
-		position := slices.IndexFunc(request.Dealings, func(d protocol.Dealing) bool { return d.Header.Dealer == stored.dealer })
+		position := slices.IndexFunc(request.Dealings, func(dealing protocol.Dealing) bool {
+			return dealing.Header.Dealer == stored.dealer
+		})
 		if position < 0 {
 			continue
 		}

@@ -153,7 +153,7 @@ func TestHolderThatRestartsBeforeItsCopiesAreDueStillSendsThem(t *testing.T) {
 	r := startAbsentVictimRun(t)
 	r.Loop.Advance(time.Second)
 	r.RestartAllReplicas()
-	r.RequireEqual("the number of copies before the restart", len(slices.DeleteFunc(r.Sent, func(m *refereetest.Message) bool {
+	r.RequireEqual("the copies before the restart", len(slices.DeleteFunc(r.Sent, func(m *refereetest.Message) bool {
 		return m.From == m.To || !refereetest.HasType[*message.UnusedDealings](m)
 	})), 0)
 	if auditors := r.listAuditors(); len(auditors) < 3 {

@@ -86,7 +86,7 @@ func (m *Member) handleAuditRequest(from signature.PublicKey, request *message.D
 		}
 		response.Dealers.Add(dealing.Header.Dealer)
 	}
-	// The replica deletes the dealings after the responses. One of the first f + 1 members is honest, and keeps the headers.
+	// The responses let the replica delete the dealings, so an honest one of the first f + 1 members syncs the headers.
 	if hasEvidence || receiver != nil && int(receiver.Index) <= receiver.Session.GetFaultLimit()+1 {
 		m.config.Host.RequestSync(func() { m.config.Sender.Send(from, response) })
 	} else {
