@@ -30,4 +30,12 @@ Rejected on paper: storing the result of a lookup, whose checkpoint is not check
 
 ## Cost
 
-A create that needs such a member waits for the batch that it is processing, and for the lookahead. While creates depend on it, its backlog takes up to twice as long. A compromised replica can direct the lookaheads to earlier keys, and creates then wait for the backlog as before.
+A create that needs such a member waits for the batch that it is processing, and for the lookahead. While creates depend on it, its backlog takes up to twice as long.
+
+## A compromised replica
+
+The member first kept one queried index for all replicas, the lowest, so one replica could direct every lookahead to earlier keys. The replica of the stream, or any that the request was hedged to, could also answer it without the key.
+
+The member now keeps an index per replica. They take turns, and a lookahead goes only to the replica that has queried. One that takes over a second to answer gets no turn for ten times the excess, so that it cannot stall the backlog instead.
+
+`TestCompromisedReplicaMisdirectsNoLookahead` fails without that. A create can now wait for one turn of each other querying replica, and once for the 3 s timeout of a silent one. A compromised replica can add a second to every batch of the backlog.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
@@ -94,5 +95,41 @@ func TestQueriesNeitherStallABacklogNorRepeatTheOutcomesOfACurrentStream(t *test
 	keys = append(keys, f.issueKeys(20)...)
 	if count := sendQueries(); count > 0 {
 		t.Fatalf("a stream that had caught up sent %d lookaheads, expected 0", count)
+	}
+}
+
+// The compromised replica queries an unknown key just beyond the cursor every 10 ms.
+func TestCompromisedReplicaMisdirectsNoLookahead(t *testing.T) {
+	for name, applyFault := range map[string]func(f *fixture, compromised int){
+		"false queries":    func(*fixture, int) {},
+		"omitted outcomes": func(f *fixture, compromised int) { f.omitsOutcomes[compromised] = true },
+		"no answers":       func(f *fixture, compromised int) { f.isSilent[compromised] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const backlogCount = 120
+			f := newFixture(t)
+			keys, unknown := f.issueKeys(backlogCount), newFixture(t).issueKeys(1)[0]
+			f.delayBatches()
+			p := f.startProcess(kvtest.NewMemory())
+			f.loop.Advance(time.Second)
+			compromised := (p.stream.replica + 1) % protocol.RefereeCount
+			if compromised == f.leader {
+				compromised++
+			}
+			applyFault(f, compromised)
+			keys = append(keys, f.issueKeys(1)...)
+			for step := 0; !f.hasReceipt(backlogCount + 1); step++ {
+				f.sendToOperator(f.cluster.Genesis.Referees[compromised].Key, &message.ShareStorageQuery{
+					Keys: []message.IssuedKey{{Index: p.shares.GetProgress().Cursor + 6, PublicKey: unknown.record.PublicKey}}})
+				if step%50 == 25 {
+					f.queryStorage(backlogCount+1, keys[backlogCount])
+				}
+				if f.loop.Advance(10 * time.Millisecond); p.shares.GetProgress().Cursor > backlogCount/4 || step == 1000 {
+					t.Fatalf("the new key has no receipt after %v, at the cursor %d", f.loop.Now(), p.shares.GetProgress().Cursor)
+				}
+			}
+			f.loop.Advance(time.Minute)
+			p.requireShares(keys...)
+		})
 	}
 }

@@ -54,7 +54,7 @@ func (n *Node) handleStorageQuery(replica int, query *message.ShareStorageQuery)
 		case key.Index > n.shares.GetProgress().Cursor:
 			n.stream.hedgeRequest(replica)
 			if entry == nil {
-				n.stream.requestLookahead(key.Index)
+				n.stream.requestLookahead(replica, key.Index)
 			}
 		}
 	}

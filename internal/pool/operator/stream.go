@@ -209,15 +209,15 @@ func (s *outcomeStream) sendRequest() {
 	if s.isCaughtUp && s.wasBatchEmpty && n.member.GetSessionCount() == 0 {
 		request.IdlePoolSize = n.link.GetPoolSize()
 	}
-	s.applyLookahead(request)
+	if s.sendLookahead(request) {
+		return
+	}
 	if s.usesRelay() {
 		n.options.Sender.Send(s.relay, request)
 		s.timer = n.loop.Schedule(request.ComputePollTimeout()+pollMargin, func() { s.leaveRelay(relayRetryDelay) })
 		return
 	}
-	if !s.wasLookahead { // The stream would adopt its ID.
-		s.sentRequests[replica] = s.request
-	}
+	s.sentRequests[replica] = s.request
 	n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, request)
 	s.transfer.scheduleTimeout(n, &s.timer, replica, request.ComputePollTimeout()+pollMargin, s.switchReplica)
 }
@@ -251,7 +251,7 @@ func (s *outcomeStream) selectReplica(replica int) {
 // hedgeRequest sends the awaited request to replica too, whose client waits for an outcome. The first batch counts.
 func (s *outcomeStream) hedgeRequest(replica int) {
 	n := s.node
-	if s.request == nil || s.isProcessing || s.sentRequests[replica] != nil || n.isReceiving(s.replica) {
+	if s.request == nil || s.isProcessing || s.wasLookahead || s.sentRequests[replica] != nil || n.isReceiving(s.replica) {
 		return
 	}
 	hedged := *s.request
@@ -276,7 +276,7 @@ func (s *outcomeStream) resumeAbandonedRequest(replica int, batch *message.Certi
 		if s.replica == s.preferred && replica != s.replica && !s.usesRelay() {
 			s.overtakenRequest, s.preferredRetryAt = s.request, s.node.loop.Now()+preferredRetryDelay
 		}
-		s.replica, s.streamID, s.request = replica, sent.StreamID, sent
+		s.replica, s.streamID, s.request, s.wasLookahead = replica, sent.StreamID, sent, false
 	}
 }
 
@@ -284,9 +284,12 @@ func (s *outcomeStream) resumeAbandonedRequest(replica int, batch *message.Certi
 // receives this copy's batches, and the other way round; the stream ID tells them apart.
 func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcomeBatch) {
 	s.resumeAbandonedRequest(replica, batch)
-	if s.request == nil || s.isProcessing || replica != s.replica || batch.Request != *s.request {
+	if s.request == nil || s.isProcessing || replica != s.getSource() || batch.Request != *s.request {
 		s.audit.handleBatch(replica, batch)
 		return
+	}
+	if s.wasLookahead {
+		s.chargeLookahead()
 	}
 	s.relay = signature.PublicKey{}
 	s.processBatch(batch)
@@ -294,7 +297,7 @@ func (s *outcomeStream) handleBatch(replica int, batch *message.CertifiedOutcome
 
 func (s *outcomeStream) processBatch(batch *message.CertifiedOutcomeBatch) {
 	n, request := s.node, s.request
-	checkpoint, claims, err := s.verifyBatch(s.replica, batch, s.getPin())
+	checkpoint, claims, err := s.verifyBatch(s.getSource(), batch, s.getPin())
 	if errors.Is(err, protocol.ErrReplacedKey) {
 		return // The request is repeated after its timeout.
 	}
@@ -345,16 +348,20 @@ func (s *outcomeStream) refuseBatch(cause error) {
 		s.refuseRelayedBatch(cause)
 		return
 	}
-	n, referee := s.node, s.node.options.Genesis.Referees[s.replica]
+	n, source := s.node, s.getSource()
+	referee := n.options.Genesis.Referees[source]
 	cause = fmt.Errorf("refused the ledger of %s: %w", referee.Name, cause)
-	r := &s.refusals[s.replica]
-	if s.checkReplica(s.replica) == nil {
+	r := &s.refusals[source]
+	if s.checkReplica(source) == nil {
 		r.retryAt, r.retryDelay = n.loop.Now()+minRefusalRetryDelay, minRefusalRetryDelay
 		n.logger.Error("ignoring a referee replica", "error", cause)
 	}
 	r.cause, r.until = cause, n.loop.Now()+refusalDuration
 	n.link.ForgetLeader(referee.Key)
-	s.request, s.isCaughtUp = nil, false
+	if s.request, s.isCaughtUp = nil, false; source != s.replica {
+		s.sendRequest()
+		return
+	}
 	s.timer = n.loop.Schedule(refusalDelay, s.switchReplica)
 }
 
@@ -364,9 +371,9 @@ func (s *outcomeStream) commitBatch(
 	n := s.node
 	progress := sharestore.Progress{Cursor: batch.Through, PinnedSize: checkpoint.GetSize(),
 		PinnedRoot: checkpoint.GetSigned().Root}
-	s.pinned, s.failureCount, s.refusals[s.replica] = checkpoint, 0, refusal{}
+	s.pinned, s.failureCount, s.refusals[s.getSource()] = checkpoint, 0, refusal{}
 	// The pinned ledger lacks the followed recovery after a later one at protocol version 3, which left no record.
-	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.replica)))
+	n.link.RequireRecovery(min(n.retention.restartTerm, n.link.GetRestartTerm(s.getSource())))
 	if cursor := n.shares.GetProgress().Cursor; batch.Request.After > cursor {
 		progress.Cursor = cursor
 		s.commitLookahead(progress, derivations)
