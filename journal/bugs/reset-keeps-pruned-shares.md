@@ -24,6 +24,10 @@ After the replay, an operator already asks two replicas for the current generati
 
 One scan of the key's unrecorded shares per lookup.
 
-## What remains
+## After a fork
 
-After a fork without a last resort, the operator keeps such a share until the key's next reshare (`TestKnownIssueResetAfterAForkKeepsPrunedShares`). Both replicas may then answer from the other branch, and the deletion would take the earlier shares of a lost key. A proof that their outcome is in the pinned ledger would permit it. There was no time for that.
+The first fix did nothing after a fork without a last resort. Both replicas may then answer from the other branch, and the deletion would take the earlier shares of a lost key.
+
+The lookup now names the operator's pinned checkpoint, and the response has a consistency proof from it. An outcome counts only if that proof holds and its index is below the pinned size, since a pin from before the fork is in both branches. That rule replaces the test for a last resort.
+
+`TestResetAfterAForkDropsTheSharesOfPrunedGenerationsOnly` was the expected failure. `TestLookupsOfAnotherBranchDropNoShareOfALostKey` fails if the deletion ignores the proof. Each such lookup costs a replica one consistency proof.

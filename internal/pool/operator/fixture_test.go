@@ -169,8 +169,8 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 				current = []*protocol.Outcome{outcome}
 			}
 		}
-		f.sendFromReplica(replica,
-			&message.CertifiedOutcomeResponse{QueryID: received.QueryID, CertifiedOutcomes: f.certifyOutcomes(0, current...)})
+		f.sendFromReplica(replica, &message.CertifiedOutcomeResponse{QueryID: received.QueryID,
+			CertifiedOutcomes: f.certifyOutcomes(received.PinnedSize, current...)})
 	case *message.ConsistencyRequest:
 		if received.NewSize <= uint64(len(f.outcomes)+1) {
 			hashes := protocoltest.Require(tlog.ProveTree(int64(received.NewSize), int64(received.OldSize), f.buildTree()))

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -20,7 +19,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func (f *fixture) signAction(action record.Action) *record.SignedAction {
@@ -352,12 +350,40 @@ func TestResetDropsTheSharesOfPrunedGenerationsOnly(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResetAfterAForkKeepsPrunedShares(t *testing.T) {
-	p, generations := resetAfterPruning(newFixture(t), 0, true)
-	knownissue.Bug{Name: "reset-keeps-pruned-shares"}.ExpectFailure(t, func() error {
-		if count := len(p.listUnrecorded(generations[0].record.PublicKey, false)); count > 0 {
-			return fmt.Errorf("the key has %d unrecorded shares, expected none", count)
+func TestResetAfterAForkDropsTheSharesOfPrunedGenerationsOnly(t *testing.T) {
+	for _, lostCount := range []int{0, 2} {
+		p, generations := resetAfterPruning(newFixture(t), lostCount, true)
+		if count := len(p.listUnrecorded(generations[0].record.PublicKey, false)); count != lostCount {
+			t.Errorf("the key has %d unrecorded shares, expected %d", count, lostCount)
 		}
-		return nil
-	})
+	}
+}
+
+// The branches share the first key. The other one, from which every lookup is answered, has reshared the second twice.
+func TestLookupsOfAnotherBranchDropNoShareOfALostKey(t *testing.T) {
+	for _, laterCount := range []int{0, 5} {
+		f := newFixture(t)
+		generations := f.issueKeys(2)[1:]
+		for index := range 2 {
+			previous := generations[index]
+			generations = append(generations, f.commitUnanimous(f.cluster.NewReshare(previous.session, previous.record, 0)))
+		}
+		p := f.startProcess(kvtest.NewMemory())
+		f.loop.Advance(time.Second)
+		other, answerCount := *f, 0
+		f.outcomes, p.forks.isUnresolved = f.outcomes[:1:1], true
+		f.issueKeys(laterCount)
+		f.transmit = func(replica int, m message.Message) {
+			if response, isResponse := m.(*message.CertifiedOutcomeResponse); isResponse {
+				response.CertifiedOutcomes = other.certifyOutcomes(p.shares.GetProgress().PinnedSize, other.outcomes[3])
+				answerCount++
+			}
+			f.sendToOperator(f.cluster.Genesis.Referees[replica].Key, m)
+		}
+		f.requireSuccess(p.ResetCheckpoint())
+		f.loop.Advance(5 * time.Second)
+		if count := len(p.listUnrecorded(generations[0].record.PublicKey, false)); count != 3 || answerCount < 2 {
+			t.Errorf("the lost key has %d unrecorded shares after %d answers, expected 3 and at least 2", count, answerCount)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
@@ -58,6 +59,10 @@ type lookup struct {
 	// minLedgerIndex is the lowest one of the responders' outcomes, or 0 if one has sent none.
 	minLedgerIndex uint64
 	responders     []int
+	// pin, unless its size is 0, is a checkpoint of the operator. pinnedLedgerIndex is the highest ledger index of the
+	// responders' outcomes that it provably contains, or 0.
+	pin               record.Checkpoint
+	pinnedLedgerIndex uint64
 
 	queryID   [8]byte
 	startTime time.Duration
@@ -151,8 +156,8 @@ func (n *Node) continueLookup(l *lookup) {
 		replica, retryDelay = l.challenger, max(min(elapsed, timeout-elapsed), retryDelay)
 	}
 	if found {
-		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{QueryID: l.queryID,
-			PublicKey: l.publicKey})
+		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{
+			OutcomeQuery: message.OutcomeQuery{QueryID: l.queryID, PublicKey: l.publicKey}, PinnedSize: l.pin.Size})
 		l.replica = replica + 1
 	}
 	l.timer = n.loop.Schedule(retryDelay, func() { n.continueLookup(l) })
@@ -177,6 +182,9 @@ func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOut
 		}
 		if l.outcome == nil || l.isChallenged(certified) || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
 			l.outcome = certified
+		}
+		if ledgerIndex < l.pin.Size && response.Checkpoint.VerifyConsistency(&l.pin, response.ConsistencyProof) == nil {
+			l.pinnedLedgerIndex = max(l.pinnedLedgerIndex, ledgerIndex)
 		}
 	}
 	if len(l.responders) == 0 || ledgerIndex < l.minLedgerIndex {

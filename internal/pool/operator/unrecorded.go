@@ -47,13 +47,13 @@ func (n *Node) reviewKeys(publicKeys [][]byte) {
 	if !n.erasure.isReviewing {
 		return
 	}
-	l := &lookup{publicKey: publicKeys[0], requiredCount: confirmationQuorum}
+	l := &lookup{publicKey: publicKeys[0], requiredCount: confirmationQuorum, pin: n.stream.getPin().Checkpoint}
 	l.done = func() {
 		if !l.isComplete() {
 			n.loop.Schedule(fetchTimeout, func() { n.reviewKeys(publicKeys) })
 		} else if l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error {
-			// One replica can serve an outcome of the lost branch.
-			return cmp.Or(n.shares.DeleteEarlierUnrecorded(t, l.publicKey, l.minLedgerIndex),
+			// One replica can serve an outcome of the lost branch, and both can after a fork.
+			return cmp.Or(n.shares.DeleteEarlierUnrecorded(t, l.publicKey, min(l.minLedgerIndex, l.pinnedLedgerIndex)),
 				t.SetRecordedIndex(l.publicKey, l.minLedgerIndex))
 		}) {
 			n.reviewKeys(publicKeys[1:])

@@ -15,7 +15,8 @@ func startWithQuery(t *testing.T) (*refereetest.Cluster, *message.CertifiedOutco
 	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 31, CommitteeSize: 31, Threshold: 21})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 5*time.Second))
 	c.Loop.Advance(time.Second)
-	return c, &message.CertifiedOutcomeQuery{PublicKey: c.GetKey(c.Leader, "vault").Record.PublicKey}
+	return c, &message.CertifiedOutcomeQuery{
+		OutcomeQuery: message.OutcomeQuery{PublicKey: c.GetKey(c.Leader, "vault").Record.PublicKey}}
 }
 
 func TestQueryBurstsAreBoundedAndDelayNoOtherOperator(t *testing.T) {
@@ -62,7 +63,8 @@ func TestQueryIsChargedForTheSizeOfItsResponse(t *testing.T) {
 		}
 		return count
 	}
-	emptyCount := countResponses(0, &message.CertifiedOutcomeQuery{PublicKey: make([]byte, len(query.PublicKey))})
+	emptyCount := countResponses(0, &message.CertifiedOutcomeQuery{
+		OutcomeQuery: message.OutcomeQuery{PublicKey: make([]byte, len(query.PublicKey))}})
 	if fullCount := countResponses(1, query); fullCount == 0 || 4*fullCount > 3*emptyCount {
 		t.Errorf("the budget covers %d responses with a key and %d without, expected under 3/4", fullCount, emptyCount)
 	}

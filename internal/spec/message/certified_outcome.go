@@ -96,10 +96,17 @@ func (m *CertifiedOutcomeBatch) Transcode(c *wire.Codec) {
 }
 
 // CertifiedOutcomeQuery is an OutcomeQuery for a CertifiedOutcomeResponse.
-type CertifiedOutcomeQuery OutcomeQuery
+type CertifiedOutcomeQuery struct {
+	OutcomeQuery
+	// PinnedSize, unless it is 0, asks for the response's ConsistencyProof.
+	PinnedSize uint64
+}
 
 // Transcode implements wire.Value.
-func (m *CertifiedOutcomeQuery) Transcode(c *wire.Codec) { (*OutcomeQuery)(m).Transcode(c) }
+func (m *CertifiedOutcomeQuery) Transcode(c *wire.Codec) {
+	m.OutcomeQuery.Transcode(c)
+	wire.Uint(c, &m.PinnedSize)
+}
 
 // CertifiedOutcomeResponse has one claim, or none if the replica's ledger has no such key.
 type CertifiedOutcomeResponse struct {

@@ -53,12 +53,8 @@ func (t *Transaction) PutUnrecorded(entry *Entry) {
 }
 
 // DeleteEarlierUnrecorded drops the key's unrecorded shares below ledgerIndex, a lower bound of the index of its
-// current generation. The ledger has reshared the key since, and a replay meets no generation that it has pruned.
-// After a fork it does nothing, because ledgerIndex may then be that of the other branch.
+// current generation in the pinned ledger. That has reshared the key since, and a replay meets no pruned generation.
 func (s *Store) DeleteEarlierUnrecorded(t *Transaction, publicKey []byte, ledgerIndex uint64) error {
-	if branchIndex, err := readRecordedIndex(t.batch, branchIndexKey); branchIndex == 0 {
-		return err
-	}
 	return s.ScanUnrecorded(publicKey, func(entry *Entry) error {
 		if entry.LedgerIndex < ledgerIndex {
 			t.batch.Delete(buildUnrecordedKey(entry))

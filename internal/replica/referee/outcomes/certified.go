@@ -32,17 +32,25 @@ func (r *batchRead) readBatch() (message.Message, error) {
 		return nil, err
 	}
 	batch.Through = r.through
-	if pinnedSize := r.request.PinnedSize; pinnedSize > 0 && pinnedSize <= r.log.GetSize() {
-		pinned, err := r.view.ComputePrefixCheckpoint(pinnedSize)
-		if err != nil {
-			return nil, err
-		}
-		batch.PinnedRoot = pinned.Root
-		if batch.ConsistencyProof, err = r.log.ProveConsistency(pinnedSize); err != nil {
-			return nil, err
-		}
+	if err := proveExtension(&batch.CertifiedOutcomes, r.view, r.log, r.request.PinnedSize); err != nil {
+		return nil, err
 	}
 	return batch, proveClaims(&batch.CertifiedOutcomes, r.log, indices)
+}
+
+// proveExtension does nothing if pinnedSize is 0, or beyond log.
+func proveExtension(
+	outcomes *message.CertifiedOutcomes, view Ledger, log *ledger.CertifiedLog, pinnedSize uint64,
+) error {
+	if pinnedSize == 0 || pinnedSize > log.GetSize() {
+		return nil
+	}
+	pinned, err := view.ComputePrefixCheckpoint(pinnedSize)
+	if err == nil {
+		outcomes.PinnedRoot = pinned.Root
+		outcomes.ConsistencyProof, err = log.ProveConsistency(pinnedSize)
+	}
+	return err
 }
 
 func proveClaims(outcomes *message.CertifiedOutcomes, log *ledger.CertifiedLog, indices []uint64) (err error) {

@@ -38,7 +38,7 @@ func (o *server) answerQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 		if err != nil {
 			return
 		}
-		requiredSize := view.GetSize()
+		requiredSize, latest := view.GetSize(), o.GetView() // Only latest is sure to contain log.
 		o.OffloadQuery(from.Key, func() (message.Message, error) {
 			outcome, err := findCurrentOutcome(view, query.PublicKey)
 			if outcome != nil {
@@ -48,7 +48,8 @@ func (o *server) answerQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 				return nil, err
 			}
 			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-			return response, readClaim(&response.CertifiedOutcomes, view, log, outcome)
+			return response, cmp.Or(readClaim(&response.CertifiedOutcomes, view, log, outcome),
+				proveExtension(&response.CertifiedOutcomes, latest, log, query.PinnedSize))
 		}, func(response message.Message, err error) {
 			switch {
 			case err != nil:
