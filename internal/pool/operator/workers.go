@@ -38,7 +38,7 @@ func (n *Node) handleWorkerMessage(from signature.PublicKey, received message.Me
 		return
 	}
 	switch received := received.(type) {
-	case *message.DealRequest, *message.DisputeUpdate, *message.DealingAuditRequest:
+	case *message.DealRequest, *message.DisputeUpdate, *message.DisputeQuery, *message.DealingAuditRequest:
 		if n.stream.checkReplica(replica) == nil {
 			n.host.deliverMessage(delivery{from: from, message: received})
 		}

@@ -123,6 +123,15 @@ func (w *Witness) handlePiece(replica int, worker signature.PublicKey, received 
 	}
 }
 
+// handleSegmentQuery sends nothing while the piece awaits its sync, after which the replica gets the acknowledgement.
+func (w *Witness) handleSegmentQuery(replica int, query *message.SegmentQuery) {
+	if accepted, isRecent := w.segments.recent.Peek(query.HeaderDigest); isRecent {
+		w.acknowledgeRepetition(replica, query.HeaderDigest, accepted)
+	} else {
+		w.sendMessage(replica, &message.SegmentReceipt{SegmentQuery: *query})
+	}
+}
+
 // isConsistent reports whether the head and the end of a verified header of its term are known to be on one branch.
 // A correct replica has signed the header, so its end extends its start.
 func (w *Witness) isConsistent(header *segment.Header) bool {

@@ -88,8 +88,8 @@ func (w *Witness) acknowledgePiece(piece *storedPiece) {
 	}
 }
 
-// acknowledgeRepetition answers a replica's piece of a recent segment. A worker that has sent it first cannot keep the
-// acknowledgement from any replica.
+// acknowledgeRepetition answers a replica's piece or query of a recent segment. A worker that has sent it first cannot
+// keep the acknowledgement from any replica.
 func (w *Witness) acknowledgeRepetition(replica int, digest protocol.Digest, accepted *recentSegment) {
 	switch {
 	case !accepted.isSynced:

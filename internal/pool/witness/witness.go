@@ -85,6 +85,8 @@ func (w *Witness) HandleMessage(replica int, received message.Message) bool {
 	case *message.SegmentPiece:
 		w.handlePiece(replica, signature.PublicKey{}, received)
 		w.requestAnchorEarly()
+	case *message.SegmentQuery:
+		w.handleSegmentQuery(replica, received)
 	case *message.ConsistencyProof:
 		w.handleProof(replica, received)
 	case *message.HeadRequest:

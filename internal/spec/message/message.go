@@ -202,6 +202,10 @@ var prototypes = map[byte]Message{
 	192: (*PieceRequest)(nil),
 	193: (*PieceChunk)(nil),
 	194: (*BackupNotice)(nil),
+	195: (*SegmentQuery)(nil),
+	196: (*SegmentReceipt)(nil),
+	197: (*DisputeQuery)(nil),
+	198: (*DisputeReceipt)(nil),
 
 	220: (*PadRecipientQuery)(nil),
 	221: (*PadRecipientList)(nil),

@@ -48,6 +48,7 @@ func startEmbeddedWorker(c *Context, sessions *openSessions) *worker.Worker {
 	routeMessage[*message.AcknowledgementSubmission](c, machine.RoleOperator, w)
 	routeMessage[*message.DealingRejection](c, machine.RoleOperator, w)
 	routeMessage[*message.JustificationSubmission](c, machine.RoleOperator, w)
+	routeMessage[*message.DisputeReceipt](c, machine.RoleOperator, w)
 	routeMessage[*message.UnusedCombination](c, machine.RoleOperator, w)
 	machine.HandleEvent(c, func(peer machine.Connected) { w.HandleConnect(peer.Key) })
 	machine.HandleEvent(c, func(event machine.Committed) {

@@ -26,7 +26,7 @@ var messageClasses = map[string]string{
 	"belongs to a session, whose only result is a record": `Assignment Release DealRequest
 		WorkerAssignment SessionStatus VerifiedDraft DraftReceipt FinalDraft SessionAbort RunnerEvidence UnusedDealings
 		ProgressReport SessionResult StallNotice StallReport WorkerList ReplicaState WorkerReport
-		DisputeUpdate SessionConfirmation DealingAuditRequest`,
+		DisputeUpdate DisputeQuery DisputeReceipt SessionConfirmation DealingAuditRequest`,
 
 	"supplies signed pads, which depend on no record": `PadCommitmentRequest PadCommitmentResponse PadDelivery PadOrders
 		PadPool PadRecipientList PadRecipientQuery`,
@@ -41,7 +41,7 @@ var messageClasses = map[string]string{
 		DealProbe DelayNotice EnrollmentNotice HeaderListRequest HeadRequest HeartbeatRequest ImpairmentNotice Ping
 		LinkPageQuery LinkQuery RelayedLinkPage
 		LeaderAnnouncement LeaderReport LoadRequest PieceRequest PossessionChallenge RetentionNotice SegmentPiece
-		OutcomeReferral SegmentRelayRequest ShareStorageQuery`,
+		OutcomeReferral SegmentQuery SegmentRelayRequest ShareStorageQuery`,
 
 	"stays among the replicas, whose own outputs wait": `ApprovalRequest CheckpointRequest
 		CancellationNotice KeyCancellation KeyRequest KeyResponse KeyVerification
@@ -57,7 +57,7 @@ var messageClasses = map[string]string{
 		BackupNotice Pong LinkAttestation LinkPage LinkPageRequest HostNotice BuildNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
-		RetainedRecordRequest SegmentAcknowledgement SessionQuery ShareConfirmation SignedConfirmation
+		RetainedRecordRequest SegmentAcknowledgement SegmentReceipt SessionQuery ShareConfirmation SignedConfirmation
 		SignedAcknowledgement SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
 

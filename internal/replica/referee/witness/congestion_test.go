@@ -2,7 +2,6 @@ package witness_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,35 +11,19 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
-// limitOperatorLinks limits what each operator receives to bytesPerSecond. With dropsRepeatedPieces, only the first
-// copy of each piece enters a link.
-func limitOperatorLinks(
-	c *refereetest.Cluster, bytesPerSecond int, dropsRepeatedPieces bool,
-) map[signature.PublicKey]*nettest.SharedLink {
+// limitOperatorLinks limits what each operator receives to bytesPerSecond.
+func limitOperatorLinks(c *refereetest.Cluster, bytesPerSecond int) map[signature.PublicKey]*nettest.SharedLink {
 	links := make(map[signature.PublicKey]*nettest.SharedLink)
 	for _, operator := range c.Genesis.Operators {
 		links[operator.SigningKey] = &nettest.SharedLink{Loop: &c.Loop, BytesPerSecond: bytesPerSecond}
 	}
-	type pieceID struct {
-		witness      signature.PublicKey
-		headerDigest protocol.Digest
-	}
-	wasSent, isDelivering := make(map[pieceID]bool), false
+	isDelivering := false
 	c.Intercept = func(m *refereetest.Message) {
 		if m.IsDropped = links[m.To] != nil && !isDelivering; !m.IsDropped {
 			return
-		}
-		if piece, isPiece := m.Content.(*message.SegmentPiece); isPiece && dropsRepeatedPieces {
-			id := pieceID{m.To, piece.Header.ComputeDigest()}
-			if wasSent[id] {
-				return
-			}
-			wasSent[id] = true
 		}
 		links[m.To].EnqueueMessage(m.From, len(message.Append(nil, m.Content)), func() {
 			isDelivering = true
@@ -77,22 +60,16 @@ func createKeysOverLinks(
 	return byteCount, err
 }
 
-// The control has the same links, but no repeated pieces.
-func TestKnownIssueResentPiecesCongestWitnessLinks(t *testing.T) {
+func TestThinLinksToOperatorsCarryFewRepetitions(t *testing.T) {
 	const bytesPerMegabit = 125_000
 	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
-	fastByteCount, err := createKeysOverLinks(c, limitOperatorLinks(c, 10_000*bytesPerMegabit, false))
+	fastByteCount, err := createKeysOverLinks(c, limitOperatorLinks(c, 10_000*bytesPerMegabit))
 	c.RequireSuccess(err)
-	createOverThinLinks := func(dropsRepeatedPieces bool) error {
-		byteCount, err := createKeysOverLinks(c, limitOperatorLinks(c, 2*bytesPerMegabit, dropsRepeatedPieces))
+	for _, megabitCount := range []int{5, 2} {
+		byteCount, err := createKeysOverLinks(c, limitOperatorLinks(c, megabitCount*bytesPerMegabit))
 		if err != nil || 2*byteCount > 3*fastByteCount {
-			return errors.Join(err, fmt.Errorf("operators were sent %d bytes, expected certified keys for at most 1.5 times %d",
-				byteCount, fastByteCount))
+			t.Errorf("at %d Mbit/s, operators were sent %d bytes with error %v, expected certified keys for at most 1.5 "+
+				"times %d", megabitCount, byteCount, err, fastByteCount)
 		}
-		return nil
 	}
-	c.RequireSuccess(createOverThinLinks(true))
-	knownissue.Bug{Name: "resent-pieces-congest-witness-links"}.ExpectFailure(t, func() error {
-		return createOverThinLinks(false)
-	})
 }

@@ -77,9 +77,9 @@ type pendingSegment struct {
 	assignees       []int
 	assignmentTimer eventloop.DeadlineTimer
 	// The remaining fields are set on a follower that has recomputed the header.
-	encoded     *segment.Encoded
-	signed      segment.SignedHeader
-	resendTimer eventloop.Timer
+	encoded *segment.Encoded
+	signed  segment.SignedHeader
+	resendState
 }
 
 // listAssigned returns the witnesses, by their index in set plus 1, to which the follower at replicaIndex sends first.
@@ -126,6 +126,7 @@ func (w *writer) handleAcknowledgement(from machine.Peer, acknowledgement *messa
 			}
 			if index := slices.Index(s.set.members, from.Operator.ID); index >= 0 {
 				s.acknowledgements.Add(protocol.Index(index + 1))
+				w.measureDelivery(s)
 				isQuorumReached = isQuorumReached || s.isAcknowledged()
 			}
 		}

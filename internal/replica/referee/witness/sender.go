@@ -17,23 +17,18 @@ import (
 )
 
 const (
-	// A follower resends after minResendDelay plus two round trips, and doubles that up to maxResendDelay.
-	minResendDelay = 100 * time.Millisecond
-	maxResendDelay = time.Second
 	// In an idle cluster, a follower also sends the other followers' pieces of a segment of up to maxRedundantSize bytes:
-	// after redundancyDelay if a quorum is still missing, or at once if its round trip takes longer anyway.
-	redundancyDelay  = 10 * time.Millisecond
-	maxRedundantSize = 64 << 10
+	// once they are overdue and redundancyDelay has passed without a quorum, or at once if its round trip takes longer
+	// anyway. The latter requires that deliveries take at most maxRedundantDelay more than two round trips.
+	redundancyDelay   = 10 * time.Millisecond
+	maxRedundantDelay = 50 * time.Millisecond
+	maxRedundantSize  = 64 << 10
 	// maxLinkQueueSize is the number of unsent bytes above which a link to a witness receives no piece.
 	maxLinkQueueSize = 1 << 20
 	maxQueueLength   = 2 * maxWindowLength
 )
 
-var (
-	resendsMetric = machine.NewMetric("referee_resent_pieces_total", "Pieces that were sent after a timeout.")
-
-	errInvalidProposal = errors.New("the leader's segment is invalid")
-)
+var errInvalidProposal = errors.New("the leader's segment is invalid")
 
 // senderState is a follower's part of the writer.
 type senderState struct {
@@ -49,6 +44,8 @@ type senderState struct {
 	invalidIndex  uint64
 	// roundTrip is a result of findRoundTrip, which is used until roundTripExpiry.
 	roundTrip, roundTripExpiry time.Duration
+	// deliveryDuration is that of the last segment for which measureDelivery had a result.
+	deliveryDuration time.Duration
 }
 
 func (w *writer) discardSentSegments() {
@@ -150,23 +147,21 @@ func (w *writer) finishRecomputation(s *pendingSegment, err error) {
 }
 
 func (w *writer) startSending(s *pendingSegment) {
+	s.guards = make([]message.ResendGuard, len(s.set.members))
 	w.sendPieces(s, true)
 	if w.Now() >= w.roundTripExpiry { // Each link's round trip costs a system call.
 		w.roundTrip, w.roundTripExpiry = w.findRoundTrip(s.set), w.Now()+tickInterval
 	}
-	roundTrip := w.roundTrip
-	w.scheduleResend(s, minResendDelay+2*roundTrip)
+	w.scheduleResend(s, minResendDelay+2*w.roundTrip)
 	switch {
 	case w.IsBusy() || s.header.PlaintextSize > maxRedundantSize:
-	case roundTrip >= redundancyDelay:
+	case w.roundTrip >= redundancyDelay &&
+		max(w.deliveryDuration, w.findOldestDeliveryAge()) <= maxRedundantDelay+2*w.roundTrip:
 		w.sendPieces(s, false)
 	default:
-		w.Schedule(redundancyDelay, func() {
-			if slices.Contains(w.sent, s) && !s.isAcknowledged() {
-				w.sendPieces(s, false)
-			}
-		})
+		s.allowsRedundancy = true
 	}
+	w.measureDelivery(s)
 }
 
 // sendPieces sends either the pieces that the leader has assigned to this follower, or all others.
@@ -185,6 +180,7 @@ func (w *writer) sendPiece(s *pendingSegment, index int) (isSent bool) {
 		w.GetQueueSize(key) > maxLinkQueueSize {
 		return false
 	}
+	s.guards[index].RecordCopy()
 	w.Send(key, &message.SegmentPiece{Header: s.signed, Piece: *s.encoded.GetPiece(index)})
 	return true
 }
@@ -202,22 +198,6 @@ func (w *writer) findRoundTrip(set *witnessSet) time.Duration {
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[min(set.quorum.AcknowledgementCount, len(roundTrips))-1]
-}
-
-func (w *writer) scheduleResend(s *pendingSegment, delay time.Duration) {
-	s.resendTimer = w.Schedule(min(delay, maxResendDelay), func() {
-		if s.isAcknowledged() {
-			return
-		}
-		sentCount := 0
-		for index := range s.set.members {
-			if w.sendPiece(s, index) {
-				sentCount++
-			}
-		}
-		w.RecordMetric(resendsMetric, sentCount)
-		w.scheduleResend(s, eventloop.ComputeBackoff(delay, 0, maxResendDelay))
-	})
 }
 
 // sendPendingPieces serves an operator that has just connected.

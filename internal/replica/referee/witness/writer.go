@@ -101,6 +101,7 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleMessage(w, machine.RoleWorker, w.handleCertificate)
 	machine.HandleMessage(w, machine.RoleReplica, w.handlePeerPrefix)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAcknowledgement)
+	machine.HandleMessage(w, machine.RoleOperator, w.handleSegmentReceipt)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleHeadReport)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleWitnessCheckpoint)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAnchorRequest)

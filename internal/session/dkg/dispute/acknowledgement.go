@@ -122,7 +122,7 @@ func (d *dispute) recordAcknowledgement(acknowledgement *protocol.Acknowledgemen
 		operator := d.session.GetMember(member).SigningKey
 		update := d.newUpdate(operator, true)
 		update.ExchangeProofs, update.Dealings = d.session.Signed.ExchangeProofs, d.listDealings(previous)
-		d.runner.config.Sender.Send(operator, update)
+		d.sendRequest(operator, update)
 	default:
 		state.acknowledgement = acknowledgement
 		d.acknowledged.Add(member)

@@ -55,6 +55,8 @@ type dispute struct {
 	// wasBusy is set once the cluster has been busy during the session, or shortly before. isExtended is set once the
 	// session has added to the runner's extensionDebt.
 	wasBusy, isExtended bool
+	// resendGuards has the operators that were sent a message.DisputeQuery.
+	resendGuards map[signature.PublicKey]*message.ResendGuard
 	// skippedDealers is that of the assignment.
 	skippedDealers protocol.IndexSet
 	// unresponsiveDealers and unresponsiveMembers are not waited for in the running evaluation.

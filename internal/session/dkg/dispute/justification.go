@@ -135,7 +135,7 @@ func (d *dispute) sendJustificationRequest(dealer protocol.Index, recipients pro
 	update := d.newUpdate(operator, false)
 	update.Recipients, d.dealers[dealer-1].mayOmitSignature = recipients, update.AllowUnsigned
 	d.markDisputed()
-	d.runner.config.Sender.Send(operator, update)
+	d.sendRequest(operator, update)
 }
 
 // repeatJustifications is for t or more justifications that exceed the size limit, because more than f members were

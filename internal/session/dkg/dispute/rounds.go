@@ -188,7 +188,7 @@ func (d *dispute) evaluateRounds() {
 		d.updateDraft(result.expected)
 	}
 	for d.hasPassed(d.retransmitTime) {
-		d.broadcastUpdate(d.served)
+		d.queryOperators()
 		d.retransmitInterval = eventloop.ComputeBackoff(d.retransmitInterval, 0, maxRetransmitInterval)
 		d.lastRetransmitTime, d.retransmitTime = d.now, d.now+d.retransmitInterval
 		d.nextTime = d.now // The next evaluation verifies the answers that have waited for a quorum.

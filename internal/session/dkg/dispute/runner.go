@@ -98,6 +98,10 @@ func (r *Runner) HandleMessage(from signature.PublicKey, received message.Messag
 		if d := r.admitAnswer(received.SessionID, from); d != nil {
 			d.addJustification(from, &received.Justification)
 		}
+	case *message.DisputeReceipt:
+		if d := r.disputes[received.SessionID]; d != nil {
+			d.handleReceipt(from, received)
+		}
 	case *message.UnusedCombination:
 		if d := r.checkedDisputes[received.SessionID]; d != nil {
 			d.addUnusedCombination(from, &received.Claim)

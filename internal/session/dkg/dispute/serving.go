@@ -31,7 +31,7 @@ func (d *dispute) serveHeaders() {
 	update := &message.DisputeUpdate{SessionID: s.SessionID, Context: s.Context, Held: d.served,
 		Headers: d.listHeaders(d.served), Verifier: verifier}
 	for member := range d.sentHeaders.All() {
-		d.runner.config.Sender.Send(s.GetMember(member).SigningKey, update)
+		d.sendRequest(s.GetMember(member).SigningKey, update)
 	}
 }
 
@@ -108,15 +108,13 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		state := &d.dealers[dealer-1]
 		update.NeedDealing = state.header == nil &&
 			(repeatRequests || !d.arrived.Contains(dealer) && !d.hasSentBodies(member))
-		if repeatRequests && state.stage == stageRequested {
-			update.Recipients = state.recipients
-		} else if repeatRequests && state.early.answer == nil {
-			update.Recipients = state.early.recipients
+		if repeatRequests {
+			update.Recipients = state.listUnansweredRecipients()
 		}
 	}
 	if member != 0 && !d.ejectedMembers.Contains(member) {
 		state := &d.members[member-1]
-		offered &= d.served &^ (state.getAccepted() | state.rejected | d.ejectedDealers)
+		offered &= d.listUnansweredDealings(member)
 		if offered != 0 && state.sendTimes == nil {
 			state.sendTimes = make([]time.Duration, len(s.Members))
 		}
@@ -134,7 +132,7 @@ func (d *dispute) sendUpdate(operator signature.PublicKey, offered protocol.Inde
 		}
 	}
 	if update.NeedDealing || update.Recipients != 0 || len(update.Dealings) > 0 {
-		d.runner.config.Sender.Send(operator, update)
+		d.sendRequest(operator, update)
 	}
 }
 
@@ -143,12 +141,65 @@ func (d *dispute) hasSentBodies(member protocol.Index) bool {
 	return member != 0 && d.members[member-1].sent != 0
 }
 
-// broadcastUpdate repeats every request.
-func (d *dispute) broadcastUpdate(offered protocol.IndexSet) {
+// sendRequest makes the receipts of earlier queries to operator invalid, since those precede update.
+func (d *dispute) sendRequest(operator signature.PublicKey, update *message.DisputeUpdate) {
+	if guard := d.resendGuards[operator]; guard != nil {
+		guard.RecordCopy()
+	}
+	d.runner.config.Sender.Send(operator, update)
+}
+
+// queryOperators sends a query to each operator that owes an answer. Its receipt repeats the requests, so that no
+// repetition queues behind a request or an answer that is still in transit.
+func (d *dispute) queryOperators() {
 	for index := range d.members {
 		d.members[index].discardedCount, d.members[index].isResent = 0, false
 	}
+	if d.resendGuards == nil {
+		d.resendGuards = make(map[signature.PublicKey]*message.ResendGuard)
+	}
 	for _, operator := range d.session.ListOperators() {
-		d.sendUpdate(operator, offered, true)
+		if !d.isAnswerMissing(operator) {
+			continue
+		}
+		if d.resendGuards[operator] == nil {
+			d.resendGuards[operator] = new(message.ResendGuard)
+		}
+		d.runner.config.Sender.Send(operator,
+			&message.DisputeQuery{SessionID: d.session.SessionID, Mark: d.resendGuards[operator].RecordQuery()})
+	}
+}
+
+// isAnswerMissing reports whether sendUpdate has a request to repeat to operator.
+func (d *dispute) isAnswerMissing(operator signature.PublicKey) bool {
+	dealer, member := d.session.FindRoles(operator)
+	if dealer != 0 && !d.ejectedDealers.Contains(dealer) {
+		if state := &d.dealers[dealer-1]; state.header == nil || state.listUnansweredRecipients() != 0 {
+			return true
+		}
+	}
+	return member != 0 && !d.ejectedMembers.Contains(member) && d.listUnansweredDealings(member) != 0
+}
+
+func (s *dealerState) listUnansweredRecipients() protocol.IndexSet {
+	switch {
+	case s.stage == stageRequested:
+		return s.recipients
+	case s.early.answer == nil:
+		return s.early.recipients
+	}
+	return 0
+}
+
+func (d *dispute) listUnansweredDealings(member protocol.Index) protocol.IndexSet {
+	state := &d.members[member-1]
+	return d.served &^ (state.getAccepted() | state.rejected | d.ejectedDealers)
+}
+
+// handleReceipt does not count as an answer, so an operator that sends only receipts stays unresponsive.
+func (d *dispute) handleReceipt(operator signature.PublicKey, receipt *message.DisputeReceipt) {
+	if guard := d.resendGuards[operator]; guard != nil && guard.AllowsResend(receipt.Mark) && !d.isClosing {
+		d.now = d.runner.config.Loop.Now()
+		d.sendUpdate(operator, d.served, true)
 	}
 }

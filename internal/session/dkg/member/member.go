@@ -151,6 +151,10 @@ func (m *Member) HandleMessage(from signature.PublicKey, received message.Messag
 		if s := m.openUpdatedSession(from, received); s != nil {
 			m.handleDisputeUpdate(s, from, received)
 		}
+	case *message.DisputeQuery:
+		if m.config.FindReplica(from) >= 0 {
+			m.config.Sender.Send(from, &message.DisputeReceipt{DisputeQuery: *received})
+		}
 	case *message.LateHeaderSettled:
 		if protocol.ContainsParty(m.config.Genesis.Referees, from) {
 			m.lateHeaders.removeHeader(received.HeaderID)
