@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxExtensionCount limits how often a slow round's timeout is extended for signers that are still computing.
+	// maxExtensionCount limits how often a slow round's timeout is extended for signers that still make progress.
 	maxExtensionCount = 3
 	// An attempt with resets restarts with other signers if those avoid minAvoidedPairCount pairs, whose fresh pass would
 	// take longer than the restart. Faulty holders can make that choice wrong, so a run has at most maxRestartCount.
@@ -51,8 +51,8 @@ type ecdsaRound struct {
 	answers []*dkls.VerifiedAnswer
 	// pending signers have been sent their request, and their answer has not arrived.
 	pending protocol.IndexSet
-	// computing signers have reported progress since the last review.
-	computing      protocol.IndexSet
+	// reviewTime is that of the round's start or its last extension.
+	reviewTime     time.Duration
 	extensionCount int
 	// The round's timeout starts at middleTime, with the answer number getMinHonestCount.
 	startTime, middleTime, timeout time.Duration
@@ -94,18 +94,29 @@ func (a *ecdsaAttempt) sendRequests() {
 		a.repeatRequest(index)
 	}
 	a.round.startTime, a.round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.reviewProgress)
+	a.round.reviewTime = a.round.startTime
 }
 
-// reviewProgress times out a round whose timeout has not started, unless enough signers are still computing. Another
-// attempt would be as slow, and would lose the setups that this one has begun.
+// listStalledSigners returns the pending signers without progress since the last review.
+func (a *ecdsaAttempt) listStalledSigners() (stalled protocol.IndexSet) {
+	for index := range a.round.pending.All() {
+		if a.progressTimes[a.session.Committee[index-1]] <= a.round.reviewTime {
+			stalled.Add(index)
+		}
+	}
+	return stalled
+}
+
+// reviewProgress times out a round whose timeout has not started, unless enough signers still compute or transfer
+// parts. Another attempt would be as slow, would queue behind those parts, and would lose this one's setups.
 func (a *ecdsaAttempt) reviewProgress() {
 	round := a.round
-	if (a.signers&^round.pending|round.computing).Count() < a.getMinHonestCount() ||
+	if (a.signers&^a.listStalledSigners()).Count() < a.getMinHonestCount() ||
 		a.config.Loop.Now() >= round.startTime+stepTimeout {
 		a.handleTimeout()
 		return
 	}
-	round.computing, round.timer = 0, a.config.Loop.Schedule(runTimeout, a.reviewProgress)
+	round.reviewTime, round.timer = a.config.Loop.Now(), a.config.Loop.Schedule(runTimeout, a.reviewProgress)
 }
 
 func (a *ecdsaAttempt) repeatRequest(holder protocol.Index) {
@@ -129,10 +140,13 @@ func (a *ecdsaAttempt) handleMessage(holder protocol.Index, received message.Run
 	case *message.ECDSAParts:
 		if received.AttemptNumber == a.number && received.Step == round.step {
 			addParts(round.parts[offset], received)
+			if a.config.Loop.Now() >= round.startTime+progressInterval {
+				a.progressTimes[a.session.Committee[holder-1]] = a.config.Loop.Now()
+			}
 		}
 	case *message.ECDSAProgress:
 		if received.AttemptNumber == a.number {
-			round.computing.Add(holder)
+			a.progressTimes[a.session.Committee[holder-1]] = a.config.Loop.Now()
 		}
 	case *message.ECDSAAnswer:
 		if received.AttemptNumber == a.number && received.Step == round.step &&
@@ -173,16 +187,16 @@ func (a *ecdsaAttempt) recordArrival(holder protocol.Index) {
 	}
 }
 
-// reviewStragglers extends the timeout of a round that is slow for most signers, while the others still compute.
-// Starved processors differ widely, and faulty signers cannot make a round that slow.
+// reviewStragglers extends the timeout of a round that is slow for most signers, while the others make progress.
+// Starved processors and full links differ widely, and faulty signers cannot make a round that slow.
 func (a *ecdsaAttempt) reviewStragglers() {
 	round := a.round
-	if round.middleTime-round.startTime < progressInterval || round.pending&^round.computing != 0 ||
+	if round.middleTime-round.startTime < progressInterval || a.listStalledSigners() != 0 ||
 		round.extensionCount == maxExtensionCount {
 		a.handleTimeout()
 		return
 	}
-	round.computing, round.extensionCount = 0, round.extensionCount+1
+	round.reviewTime, round.extensionCount = a.config.Loop.Now(), round.extensionCount+1
 	round.timer = a.config.Loop.Schedule(max(round.timeout, 2*progressInterval), a.reviewStragglers)
 }
 

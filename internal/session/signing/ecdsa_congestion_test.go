@@ -8,7 +8,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/dkls"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // signOverLink limits each direction of the coordinator's link to bytesPerSecond, and repeats one assignment as the
@@ -41,7 +40,7 @@ func (f *ecdsaFixture) signOverLink(bytesPerSecond int, timeout time.Duration) (
 }
 
 // Three signers have 6 ordered pairs where 21 have 420, so the links' rates are scaled by that fraction.
-func TestKnownIssueECDSANeverCompletesOnAThinCoordinatorLink(t *testing.T) {
+func TestECDSACompletesInOneAttemptOnAThinCoordinatorLink(t *testing.T) {
 	const bytesPerMegabit, timeout = 125_000 * 6 / 420, 3 * time.Minute
 	f := newECDSAFixture(t, 4, 3)
 	f.exchangeSetups()
@@ -49,17 +48,15 @@ func TestKnownIssueECDSANeverCompletesOnAThinCoordinatorLink(t *testing.T) {
 	if err != nil || f.attemptCount != 1 {
 		t.Fatalf("the control took %d attempts with error %v, expected 1 and none", f.attemptCount, err)
 	}
-	knownissue.Bug{Name: "ecdsa-never-completes-on-thin-coordinator-links"}.ExpectFailure(t, func() error {
-		byteCount, err := f.signOverLink(20*bytesPerMegabit, timeout)
-		if err == nil && 2*byteCount > 3*controlByteCount {
-			return fmt.Errorf("the signature took %d bytes, expected at most 1.5 times %d", byteCount, controlByteCount)
-		}
-		return err
-	})
+	byteCount, err := f.signOverLink(20*bytesPerMegabit, timeout)
+	if err != nil || f.attemptCount != 1 || 2*byteCount > 3*controlByteCount {
+		t.Errorf("the signature took %d attempts and %d bytes with error %v, expected 1 and at most 1.5 times %d",
+			f.attemptCount, byteCount, err, controlByteCount)
+	}
 }
 
 // The honest holders are needed and lack their setups. The others send only offers, within the coordinator's limit.
-func TestKnownIssueUnsignedSetupOffersDelayAnECDSASignature(t *testing.T) {
+func TestUnsignedSetupOffersDelayNoECDSASignature(t *testing.T) {
 	const honestCount, floodDuration = 3, 10 * time.Second
 	f := newECDSAFixture(t, honestCount+2, honestCount)
 	f.allowsExchanges = true
@@ -88,19 +85,16 @@ func TestKnownIssueUnsignedSetupOffersDelayAnECDSASignature(t *testing.T) {
 	if f.attemptCount != 1 || f.freshPassCount != 0 {
 		t.Fatalf("the control took %d attempts and %d fresh passes, expected 1 and 0", f.attemptCount, f.freshPassCount)
 	}
-	knownissue.Bug{Name: "unsigned-setup-offers-are-charged-to-the-coordinator"}.ExpectFailure(t, func() error {
-		offerCount := 0
-		duration := signWithoutSetups(func() {
-			for _, sender := range f.committee[honestCount:] {
-				offerCount++
-				f.newSender(sender).Send(f.getCoordinatorKey(), &message.SetupExchange{
-					Peer: f.committee[offerCount%honestCount], Offer: &dkls.SetupOffer{Setup: []byte{0}}})
-			}
-		})
-		if duration > 2*controlDuration || f.freshPassCount > 0 {
-			return fmt.Errorf("the signature took %v and %d fresh passes, expected at most twice %v and none", duration,
-				f.freshPassCount, controlDuration)
+	offerCount := 0
+	duration := signWithoutSetups(func() {
+		for _, sender := range f.committee[honestCount:] {
+			offerCount++
+			f.newSender(sender).Send(f.getCoordinatorKey(), &message.SetupExchange{
+				Peer: f.committee[offerCount%honestCount], Offer: &dkls.SetupOffer{Setup: []byte{0}}})
 		}
-		return nil
 	})
+	if offerCount < 1000 || duration > 2*controlDuration || f.freshPassCount > 0 {
+		t.Errorf("beside %d unsigned offers, the signature took %v and %d fresh passes, expected at most twice %v and none",
+			offerCount, duration, f.freshPassCount, controlDuration)
+	}
 }

@@ -52,6 +52,9 @@ type ecdsaCoordinator struct {
 	// The maps hold only operators of the pool.
 	isConvicted   map[signature.PublicKey]bool
 	relayLimiters map[signature.PublicKey]*rate.Limiter
+	// progressTimes has when a signer last made progress in a slow round. That counts for all of its attempts, which share
+	// its processors and its link.
+	progressTimes map[signature.PublicKey]time.Duration
 }
 
 // ecdsaJob is the state of one authorization with one generation of its key.
@@ -76,6 +79,7 @@ func newECDSACoordinator(c *Coordinator) *ecdsaCoordinator {
 		abandonedAttempts: make(map[message.AttemptNumber]*ecdsaAttempt),
 		isConvicted:       make(map[signature.PublicKey]bool),
 		relayLimiters:     make(map[signature.PublicKey]*rate.Limiter),
+		progressTimes:     make(map[signature.PublicKey]time.Duration),
 	}
 }
 

@@ -7,8 +7,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 )
 
-// maxPartsSize limits the content of one message.ECDSAParts, well below a frame.
-const maxPartsSize = 256 << 10
+// maxPartsSize limits the content of one message.ECDSAParts with several parts. Each message shows progress, so 21
+// signers that share 2 Mbit/s must each complete one within runTimeout.
+const maxPartsSize = 64 << 10
 
 // splitParts returns the messages that carry parts, which is indexed by the peer's offset.
 func splitParts(number message.AttemptNumber, step dkls.Step, parts [][]byte) (messages []*message.ECDSAParts) {

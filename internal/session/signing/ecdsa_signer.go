@@ -20,7 +20,7 @@ const (
 	maxStartedJoinCount = 2 * maxAttemptCount
 	// maxExtraRequestCount limits the requests of one join that are repeated or invalid. An answer can have 1.3 MB.
 	maxExtraRequestCount = 8
-	// progressInterval separates a member's reports that it is still computing.
+	// progressInterval separates a member's reports that it is still computing, or receiving parts.
 	progressInterval = 2 * time.Second
 	// stepTimeout is how long a member waits for the next request of an attempt. On starved processors, a round of the
 	// fresh pass can take a minute.
@@ -67,6 +67,9 @@ type ecdsaJoin struct {
 	// isAnswering is set while the member computes outside the loop.
 	isAnswering, isEnded bool
 	progressTimer        eventloop.Timer
+	// reportTime is that of the last answer, or of a later report of parts. hasReportedParts is set after such a report.
+	reportTime       time.Duration
+	hasReportedParts bool
 	// queuedRequest is the latest that arrived meanwhile, as the next one can after a repeated one.
 	queuedRequest *message.ECDSARequest
 	// commitment is kept here, because the member is locked while it computes.
@@ -105,6 +108,7 @@ func (s *ecdsaSigner) handleMessage(received message.RunMessage) error {
 		join, err := s.findJoin(received.Sequence)
 		if err == nil && len(join.signers) > 0 {
 			addParts(join.getParts(received.Step), received)
+			s.reportReceivedParts(join)
 		}
 		return err
 	case *message.ECDSARequest:
@@ -297,7 +301,7 @@ func (s *ecdsaSigner) handleRequest(received *message.ECDSARequest) error {
 		case err != nil:
 			s.logIgnoredMessage(s.coordinator, err)
 		case hasAdvanced:
-			join.answeredStep = request.Step
+			join.answeredStep, join.reportTime, join.hasReportedParts = request.Step, s.config.Loop.Now(), false
 			s.recordAnswer(join, signers, answer)
 			fallthrough
 		default:
@@ -322,6 +326,20 @@ func (s *ecdsaSigner) scheduleProgress(join *ecdsaJoin) {
 			s.scheduleProgress(join)
 		}
 	})
+}
+
+// reportReceivedParts keeps the attempt alive while a request arrives slowly. The member's own timeout restarts only
+// once per step, so that a coordinator cannot keep a run open with parts.
+func (s *ecdsaSigner) reportReceivedParts(join *ecdsaJoin) {
+	now := s.config.Loop.Now()
+	if now < join.reportTime+progressInterval {
+		return
+	}
+	if !join.hasReportedParts {
+		s.restartTimer(stepTimeout)
+	}
+	join.reportTime, join.hasReportedParts = now, true
+	s.sendToCoordinator(&message.ECDSAProgress{AttemptNumber: join.number})
 }
 
 // chargeStep charges the coordinator for a new answer.

@@ -212,7 +212,8 @@ func (x *setupExchanger) handleExchange(coordinator signature.PublicKey, receive
 	}
 }
 
-// answerOffer charges the peer only for an authentic and new offer, so that a coordinator cannot use up its share.
+// answerOffer charges the peer only for an authentic and new offer, so that a coordinator cannot use up its share. It
+// likewise charges the coordinator only its verification for any other, so that no peer can use up the coordinator's.
 func (x *setupExchanger) answerOffer(coordinator signature.PublicKey, peer *exchangePeer, offer *dkls.SetupOffer) {
 	if peer.reply != nil && offer.Nonce == peer.answeredNonce {
 		x.sendStored(coordinator, peer.reply)
@@ -221,7 +222,6 @@ func (x *setupExchanger) answerOffer(coordinator signature.PublicKey, peer *exch
 	if peer.isAnswering || !x.peerMeter.HasCredit(peer.key, x.config.Loop.Now()) {
 		return
 	}
-	x.coordinatorMeter.ChargeWork(coordinator, receiverSetupCost, x.config.Loop.Now())
 	exchange, seed := &message.SetupExchange{Peer: peer.key}, x.drawSeed()
 	var err error
 	peer.isAnswering = true
@@ -231,6 +231,7 @@ func (x *setupExchanger) answerOffer(coordinator signature.PublicKey, peer *exch
 	}, func() {
 		if peer.isAnswering = false; !errors.Is(err, dkls.ErrOfferRefused) {
 			x.peerMeter.ChargeWork(peer.key, receiverSetupCost, x.config.Loop.Now())
+			x.coordinatorMeter.ChargeWork(coordinator, receiverSetupCost, x.config.Loop.Now())
 		}
 		if err != nil {
 			x.logIgnoredMessage(coordinator, err)

@@ -131,7 +131,7 @@ func (m *ECDSAAnswer) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.UndecodableAuthor)
 }
 
-// ECDSAProgress says that a member is still computing its answer.
+// ECDSAProgress says that a member is still receiving a request, or computing its answer.
 type ECDSAProgress struct {
 	AttemptNumber
 }

@@ -111,8 +111,11 @@ func (d *dispatcher) chooseSpares(members []record.EpochID, id message.RunID) pr
 	return spares
 }
 
-// chooseCoordinator prefers one that j has not used.
+// chooseCoordinator prefers the result of findStickyCoordinator, and then one that j has not used.
 func (d *dispatcher) chooseCoordinator(j *job) (coordinator int, found bool) {
+	if coordinator, found = d.findStickyCoordinator(j); found {
+		return coordinator, true
+	}
 	coordinator, found = j.queue.coordinators.ChooseWorker(func(candidate int) bool {
 		return !slices.ContainsFunc(j.runs, func(r *run) bool { return r.task.Worker == candidate })
 	})
@@ -148,15 +151,20 @@ func (d *dispatcher) startRun(j *job, input *runInput) error {
 		d.assignJob(j)
 	})
 	j.runs, d.runs[r.id] = append(j.runs, r), r
+	d.recordRun(r)
 	return nil
 }
 
 func (d *dispatcher) handleResult(from machine.Peer, result *message.SigningResult) {
 	r := d.runs[result.RunID]
+	if r == nil {
+		r = d.findLateRun(from.Index, result.RunID)
+	}
 	if r == nil || r.task.Worker != from.Index {
 		return
 	}
 	delete(d.runs, r.id)
+	duration, hasDuration := d.recordResult(r)
 	var signed Signature
 	var err error
 	d.Offload(func() { signed, err = r.verifyResult(result) }, func() {
@@ -167,9 +175,17 @@ func (d *dispatcher) handleResult(from machine.Peer, result *message.SigningResu
 			return
 		}
 		r.task.SampleAnswer()
-		if !r.job.isFinished {
+		if hasDuration {
+			d.lastDurations[from.Index] = duration
+		}
+		// After a timeout, the signature serves the request's repetition.
+		index := r.job.certified.Index
+		if !d.signatures.Contains(index) {
 			d.RecordMetric(signaturesMetric, 1)
-			d.finishJob(r.job, signed, nil)
+			d.signatures.Add(index, signed)
+		}
+		if j := d.signingJobs[index]; j != nil {
+			d.finishJob(j, signed, nil)
 		}
 	})
 }

@@ -91,9 +91,6 @@ func (d *dispatcher) finishRepeats(j *job, result Signature, err error) {
 		return
 	}
 	delete(d.signingJobs, j.certified.Index)
-	if err == nil {
-		d.signatures.Add(j.certified.Index, result)
-	}
 	for _, repeat := range j.repeats {
 		d.finishJob(repeat, result, err)
 	}

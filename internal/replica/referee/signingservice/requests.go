@@ -63,6 +63,7 @@ type dispatcher struct {
 	signatures  *simplelru.LRU[uint64, Signature]
 	// requestCount numbers the jobs.
 	requestCount int
+	ecdsaHedging
 }
 
 // job is an accepted request.
@@ -84,7 +85,7 @@ type job struct {
 func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 	d := &dispatcher{Context: c, reachability: machine.TrackReachability(c), limiter: limiter,
 		queues: newSchemeQueues(c), jobs: make(map[*SignRequest]*job), runs: make(map[message.RunID]*run),
-		signingJobs: make(map[uint64]*job)}
+		signingJobs: make(map[uint64]*job), ecdsaHedging: newECDSAHedging()}
 	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
 	machine.HandleEvent(c, d.handleRequest)
 	machine.HandleEvent(c, func(event SignCanceled) {

@@ -37,20 +37,26 @@ func startClusterWithBothSchemes(t *testing.T) *schemeFixture {
 }
 
 // startChildSignature fails the test if the call returns an invalid signature.
-func (f *schemeFixture) startChildSignature() *refereetest.Call {
+func (f *schemeFixture) startChildSignature() *refereetest.Call { return f.prepareChildSignature()() }
+
+// prepareChildSignature returns a function that submits the same request with each call.
+func (f *schemeFixture) prepareChildSignature() func() *refereetest.Call {
 	digest, tweak := [32]byte{1}, frost.Tweak{Value: [32]byte{31: 7}}
-	body, call := f.newRequest(protocol.PurposeSignECDSA), &refereetest.Call{GenerationCount: 1}
+	body := f.newRequest(protocol.PurposeSignECDSA)
 	body.Authorization.PublicKey = f.ecdsaKey
 	body.Authorization.MessageDigest = protocol.ComputeMessageDigest(protocol.Digest{}, digest[:], tweak)
 	body.Authorization = ledgertest.SignAuthorization(f.Genesis.ClusterID, credential, body.Authorization)
-	f.Leader.SignMessage(&signingservice.SignRequest{TenantKey: f.Genesis.Tenants[0].Key, Record: body,
-		Message: digest[:], HiddenTweaks: []frost.Tweak{tweak}, Done: func(signed signingservice.Signature, err error) {
-			if call.IsFinished, call.Err = true, err; err == nil {
-				f.RequireSuccess(dkls.VerifySignature(protocoltest.Require(dkls.TweakPublicKey(f.ecdsaKey, tweak.Value)), digest,
-					dkls.Signature{Value: [64]byte(signed.Value), RecoveryID: signed.RecoveryID}))
-			}
-		}})
-	return call
+	return func() *refereetest.Call {
+		call := &refereetest.Call{GenerationCount: 1}
+		f.Leader.SignMessage(&signingservice.SignRequest{TenantKey: f.Genesis.Tenants[0].Key, Record: body,
+			Message: digest[:], HiddenTweaks: []frost.Tweak{tweak}, Done: func(signed signingservice.Signature, err error) {
+				if call.IsFinished, call.Err = true, err; err == nil {
+					f.RequireSuccess(dkls.VerifySignature(protocoltest.Require(dkls.TweakPublicKey(f.ecdsaKey, tweak.Value)),
+						digest, dkls.Signature{Value: [64]byte(signed.Value), RecoveryID: signed.RecoveryID}))
+				}
+			}})
+		return call
+	}
 }
 
 func TestCoordinatorWithAWrongRecoveryIDIsReplaced(t *testing.T) {
