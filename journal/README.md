@@ -147,6 +147,7 @@ Each file records one design decision: the problem, the options with their figur
 | [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |
 | [disk-faults](disk-faults.md) | Disk faults under Pebble | |
 | [transport](transport.md) | Links between nodes | |
+| [thin-links](thin-links.md) | Every resend, hedge and timeout between nodes, on thin links | |
 | [tunnels](tunnels.md) | A blocked path to the leader | |
 
 ## Clients

@@ -1,7 +1,5 @@
 # Resent pieces congest the witnesses' links
 
-**Open.** There was no time for a fix.
-
 ## Found by
 
 A model that tested real processes with 2 Mbit/s per operator.
@@ -24,10 +22,16 @@ In virtual time, with seven witnesses and 60 concurrent creates:
 
 The model's replicas see no queue sizes or round trips, as when the bytes are in a proxy's buffers. On real links those two reduce the copies, so the factor of 12 is the model's.
 
-## Fix to try
+The runner of a session had the same mistake. After 600 ms it sent every silent member all dealings, and repeated that with each timeout.
 
-A link loses nothing while it is open, so a follower should send a piece once per link, and again only after a reconnection or at the witness's request. It should send another follower's piece only once the witness has answered a small query that follows its own earlier pieces. Bound the unacknowledged bytes per witness.
+## Fix
+
+A timeout sends a small query, and only its receipt causes a copy. Another follower's piece also waits until it is overdue by this follower's own deliveries. [thin-links](../thin-links.md) has the design and the measurements.
 
 ## Test
 
-`TestKnownIssueResentPiecesCongestWitnessLinks`.
+`TestThinLinksToOperatorsCarryFewRepetitions` was the expected failure, and now also covers 5 Mbit/s. `TestRunnerRepeatsALostRequestButNoneThatIsInTransit` covers the runner.
+
+## Cost
+
+A piece or a request that is really lost is repeated one round trip later. The redundant pieces of an idle cluster wait for twice the delivery time, if that exceeds 10 ms. Four new messages between nodes.

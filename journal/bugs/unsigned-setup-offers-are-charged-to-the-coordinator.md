@@ -1,7 +1,5 @@
 # Unsigned setup offers are charged to the honest coordinator
 
-**Open.** There was no time for a fix.
-
 ## Found by
 
 A model that tested real processes with cheating signers.
@@ -16,10 +14,16 @@ Ten members that sent unsigned offers made an ECDSA signature 7 to 15 times as s
 
 In virtual time, two senders took a signature of three signers from 67 ms to 133 ms and a fresh pass, whose computation the model does not count. Both effects disappear if the 18 ms are charged only for an authentic offer.
 
-## Fix to try
+## Fix
 
-Charge the setup's cost after the verification. The coordinator should also verify an offer before it relays it, so that an unsigned offer at a holder is always the coordinator's own fault. Check replayed offers too, which are signed but refused.
+The holder charges the coordinator the 18 ms only for an authentic and new offer, which the sender's own share limits. An unsigned or replayed offer costs it 0.2 ms, which covers the verification. Ten senders at the coordinator's limit then use a quarter of its share.
+
+A check at the coordinator was not added. It would cost a signature per offer there, and could not recognize a replayed one.
 
 ## Test
 
-`TestKnownIssueUnsignedSetupOffersDelayAnECDSASignature`.
+`TestUnsignedSetupOffersDelayNoECDSASignature` was the expected failure.
+
+## Cost
+
+The charge follows the computation, so a coordinator can exceed its share once by one authentic offer of each peer.
