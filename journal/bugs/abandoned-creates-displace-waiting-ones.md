@@ -1,6 +1,4 @@
-# Creates whose callers have left displace those whose callers wait
-
-**Open.** There was no time for a fix.
+# Creates whose callers have left displaced those whose callers waited
 
 ## Found by
 
@@ -25,10 +23,20 @@ In virtual time, with 100 creates a second and a capacity of 23, in seconds 20 t
 
 The limit stayed at 34. The model has no cost per refused or canceled request, so it does not show the fall to 8, whose cause is unconfirmed.
 
-## Fix to try
+## Fix
 
-Pass the caller's deadline to the leader, and refuse with a retry delay a request whose estimated wait exceeds it. Start a request without a caller only when none with a caller waits. Serving the newest first also works in the model, but starves callers that would wait.
+- A queued request without a caller is suspended. It keeps its position for a retry, and neither starts nor counts toward the queue's limits.
+- The limiter records, per flow, the ages at which requests have lost their callers. It passes over a request that is within two recent durations of such an age, and takes the newest if all are. Signatures had the same queue, and get the same rule.
+
+| rejected | why |
+|---|---|
+| Send the deadline to the leader | `curl` and a caller that only cancels send none, and the API cuts each call at 25 s however long the SDK retries |
+| Newest first once a caller has left | One outage would start it. The oldest requests of a closed loop then time out, which keeps it on, although arrival order would serve all |
 
 ## Test
 
-`TestKnownIssueCreatesWithoutACallerDisplaceTheOthers`.
+`TestCreatesWithoutACallerDisplaceNoOthers` is the former expected failure, and now requires 90% instead of half. `TestOverloadServesCallersBeforeTheirTimeoutsAndStarvesNone` mixes two timeouts with callers that have none. `TestSuspendedPermitYieldsItsTurnAndKeepsItsPosition` covers the retry.
+
+## Cost
+
+The first callers that time out still waste about one duration of their tenant's starts. A request that is passed over waits up to two durations and 1 s longer per distinct timeout, and can miss a timeout that it would just have met. A queued create whose caller leaves no longer gets a key by itself.

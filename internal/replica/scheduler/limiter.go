@@ -58,6 +58,8 @@ type Limiter struct {
 	total      usage
 	classes    map[Cost]*classUsage
 	queue      queue
+	// callerTimeouts holds, by flow, the ages at which requests have recently lost their callers.
+	callerTimeouts map[string][]callerTimeout
 	// running holds each *Permit in stateRunning.
 	running list.List
 	// nextStartTime spaces the starts of work that takes longer than its target, which would otherwise move in waves.
@@ -95,9 +97,11 @@ type Permit struct {
 	flow    *usage
 	state   permitState
 	// priority and start are those of a queued permit.
-	priority  Priority
-	start     func()
-	startTime time.Duration
+	priority Priority
+	start    func()
+	// isSuspended is set while a queued permit is not in its flow's queue.
+	isSuspended            bool
+	arrivalTime, startTime time.Duration
 	// startLoad is the weight of all started work at startTime.
 	startLoad int
 	// startPhase is the controller's phase at startTime.
@@ -109,7 +113,8 @@ type Permit struct {
 // NewLimiter returns a limiter at limit, but at least at InitialLimit. It starts queued work only within a function
 // that it passes to deferStep.
 func NewLimiter(loop eventloop.Loop, load Load, limit int, deferStep func(func())) *Limiter {
-	l := &Limiter{loop: loop, load: load, deferStep: deferStep, classes: make(map[Cost]*classUsage)}
+	l := &Limiter{loop: loop, load: load, deferStep: deferStep, classes: make(map[Cost]*classUsage),
+		callerTimeouts: make(map[string][]callerTimeout)}
 	l.controller.setLimit(float64(max(limit, InitialLimit)))
 	l.background.rate = initialBackgroundRate
 	return l
@@ -194,7 +199,8 @@ func (l *Limiter) EnqueueWork(work Work, priority Priority, start func()) *Permi
 	if class.flows[work.Flow] == nil {
 		class.flows[work.Flow] = new(usage)
 	}
-	p := &Permit{Work: work, limiter: l, class: class, flow: class.flows[work.Flow], priority: priority, start: start}
+	p := &Permit{Work: work, limiter: l, class: class, flow: class.flows[work.Flow], priority: priority, start: start,
+		arrivalTime: l.loop.Now()}
 	if priority == PriorityLive {
 		l.background.clientActivityEnd = l.loop.Now() + clientActivityTimeout
 	}
@@ -324,7 +330,7 @@ func (p *Permit) Cancel() {
 		return
 	}
 	l := p.limiter
-	if p.state == stateQueued {
+	if p.state == stateQueued && !p.isSuspended {
 		l.queue.remove(p)
 	}
 	if p.state == stateRunning {
@@ -343,7 +349,12 @@ func (p *Permit) Cancel() {
 // isLimitInUse reports whether a third of the limit is in use. Latency says nothing about any other limit.
 func (l *Limiter) isLimitInUse() bool { return 3*l.total.weight >= l.computeCapacity() }
 
-// computeLateness returns the duration so far, divided by the target. Half of the target may be spent in transit.
+// computeLateness returns the duration so far, divided by the target.
 func (p *Permit) computeLateness(transitTime time.Duration) float64 {
-	return float64(p.limiter.loop.Now()-p.startTime) / float64(max(p.Cost.Target, transitTime+p.Cost.Target/2))
+	return float64(p.limiter.loop.Now()-p.startTime) / float64(p.computeTarget(transitTime))
+}
+
+// computeTarget allows half of Cost.Target to be spent in transit.
+func (p *Permit) computeTarget(transitTime time.Duration) time.Duration {
+	return max(p.Cost.Target, transitTime+p.Cost.Target/2)
 }

@@ -36,7 +36,8 @@ const (
 // starves.
 const rotationLength = 16
 
-// queue serves priorities in order, the flows of one priority in turn, and one flow's work in order of arrival.
+// queue serves priorities in order, the flows of one priority in turn, and one flow's work in order of arrival,
+// except for that which would lose its caller.
 type queue struct {
 	classes [priorityCount]class
 	// requestCount counts the requests that pop has removed.
@@ -89,6 +90,15 @@ func (q *queue) push(p *Permit) {
 		c.flows[p.Flow] = waiting
 	}
 	p.element = waiting.permits.PushBack(p)
+	previous := p.element.Prev()
+	for previous != nil && previous.Value.(*Permit).arrivalTime > p.arrivalTime {
+		previous = previous.Prev()
+	}
+	if previous == nil {
+		waiting.permits.MoveToFront(p.element)
+	} else {
+		waiting.permits.MoveAfter(p.element, previous)
+	}
 	c.length++
 	q.length++
 }
@@ -115,6 +125,7 @@ func (q *queue) pop(canRun func(*Permit) bool) *Permit {
 		}
 		c := q.getClass(p.priority)
 		c.roundRobin.MoveToBack(c.flows[p.Flow].roundRobinElement)
+		p = p.skipExpiringPermits()
 		q.remove(p)
 		return p
 	}

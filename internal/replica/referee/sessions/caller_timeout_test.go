@@ -7,7 +7,6 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // overloadWithCreates sends more creates than the cluster completes, and cancels each after callerTimeout. After a
@@ -34,7 +33,7 @@ func overloadWithCreates(c *refereetest.Cluster, callerTimeout time.Duration) (i
 	return issuedCount - earlierIssuedCount, receivedCount - earlierReceivedCount
 }
 
-func TestKnownIssueCreatesWithoutACallerDisplaceTheOthers(t *testing.T) {
+func TestCreatesWithoutACallerDisplaceNoOthers(t *testing.T) {
 	checkGoodput := func(c *refereetest.Cluster, callerTimeout time.Duration) error {
 		c.SaturateProcessors()
 		c.Intercept = func(m *refereetest.Message) {
@@ -46,8 +45,8 @@ func TestKnownIssueCreatesWithoutACallerDisplaceTheOthers(t *testing.T) {
 		if issuedCount < 20 {
 			c.Fatalf("the cluster issued %d keys in 5 s, expected at least 20", issuedCount)
 		}
-		if 2*receivedCount < issuedCount {
-			return fmt.Errorf("%d of %d keys reached their callers, expected at least half", receivedCount, issuedCount)
+		if 10*receivedCount < 9*issuedCount {
+			return fmt.Errorf("%d of %d keys reached their callers, expected at least 90%%", receivedCount, issuedCount)
 		}
 		return nil
 	}
@@ -57,8 +56,6 @@ func TestKnownIssueCreatesWithoutACallerDisplaceTheOthers(t *testing.T) {
 	})
 	t.Run("callers time out", func(t *testing.T) {
 		c := refereetest.StartCluster(t, refereetest.Options{})
-		knownissue.Bug{Name: "abandoned-creates-displace-waiting-ones"}.ExpectFailure(t, func() error {
-			return checkGoodput(c, 10*time.Second)
-		})
+		c.RequireSuccess(checkGoodput(c, 10*time.Second))
 	})
 }

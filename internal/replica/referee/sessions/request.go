@@ -92,22 +92,42 @@ func (m *manager) submitRequest(event machine.KeyRequested) {
 	}
 	r.isRepair = r.isRepair || event.IsRepair
 	removeWaiter := r.waiters.AddWaiter(respond)
+	r.permit.Resume()
 	m.waiterCount++
 	m.waiters[event.KeyRequest] = waiter{m.waiterCount, func() {
 		removeWaiter()
-		r.expiry = m.Now() + abandonedRequestTimeout
-		m.Schedule(abandonedRequestTimeout, func() { m.dequeueIfAbandoned(r) })
+		if r.waiters.CountWaiters() == 0 {
+			m.abandonRequest(r)
+		}
 	}}
 	if !slices.Contains(r.callerKeys, event.TenantKey) {
 		r.callerKeys = append(r.callerKeys, event.TenantKey)
 	}
 }
 
+// abandonRequest takes a request whose last waiter has left. A queued one keeps its position for a retry, and starts
+// only after that.
+func (m *manager) abandonRequest(r *request) {
+	cancelTime := m.Now()
+	r.expiry = cancelTime + abandonedRequestTimeout
+	if r.isQueued {
+		r.permit.Suspend()
+	} else {
+		r.permit.RecordCallerTimeout(cancelTime)
+	}
+	m.Schedule(abandonedRequestTimeout, func() {
+		if m.isAbandoned(r) && r.isQueued {
+			r.permit.RecordCallerTimeout(cancelTime)
+		}
+		m.dequeueIfAbandoned(r)
+	})
+}
+
 func (m *manager) isAbandoned(r *request) bool {
 	return r.waiters.CountWaiters() == 0 && m.Now() >= r.expiry
 }
 
-// dequeueIfAbandoned keeps a request without a caller from using a start of its priority, and its tenant's queue limit.
+// dequeueIfAbandoned ends a queued request whose caller has not repeated it.
 func (m *manager) dequeueIfAbandoned(r *request) {
 	if m.isAbandoned(r) {
 		m.finishIfQueued(r, nil)

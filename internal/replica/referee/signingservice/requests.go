@@ -88,12 +88,7 @@ func StartDispatcher(c *Context, limiter *scheduler.Limiter) {
 		signingJobs: make(map[uint64]*job), ecdsaHedging: newECDSAHedging()}
 	d.signatures, _ = simplelru.NewLRU[uint64, Signature](maxCachedSignatureCount, nil) // Fails only for a size below 1.
 	machine.HandleEvent(c, d.handleRequest)
-	machine.HandleEvent(c, func(event SignCanceled) {
-		if j := d.jobs[event.SignRequest]; j != nil && j.permit.IsQueued() {
-			j.permit.Cancel()
-			delete(d.jobs, event.SignRequest)
-		}
-	})
+	machine.HandleEvent(c, d.cancelRequest)
 	machine.HandleMessage(c, machine.RoleCoordinator, d.handleResult)
 	machine.HandleEvent(c, d.endRevokedJobs)
 	machine.HandleStop(c, func() {
@@ -132,6 +127,18 @@ func (d *dispatcher) handleRequest(event SignRequested) {
 		work := scheduler.Work{Flow: flow, Cost: queue.cost, IsRefusable: true,
 			CanStart: func() bool { return queue.canAdmitJob(request.Record.Tenant) }}
 		d.jobs[request], j.permit = j, d.limiter.EnqueueWork(work, scheduler.PriorityLive, func() { d.startJob(j) })
+	}
+}
+
+func (d *dispatcher) cancelRequest(event SignCanceled) {
+	j := d.jobs[event.SignRequest]
+	if j == nil {
+		return
+	}
+	j.permit.RecordCallerTimeout(d.Now())
+	if j.permit.IsQueued() {
+		j.permit.Cancel()
+		delete(d.jobs, event.SignRequest)
 	}
 }
 
