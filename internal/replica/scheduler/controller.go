@@ -63,7 +63,7 @@ type controller struct {
 	safeLimit float64
 	// punctualTime is the number of target durations since it last did.
 	punctualTime float64
-	// jump is meaningful while base.isJump is set.
+	// jump is meaningful while isDelayTemporary holds.
 	jump jump
 	// commitLateness is the last argument of recordCommit.
 	commitLateness float64
@@ -74,9 +74,7 @@ func (c *controller) getCapacity() float64 { return c.limit * c.capacityFactor *
 
 func (c *controller) addSample(s sample) {
 	if c.detectJump(s) {
-		c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
-		c.safeLimit, c.jump = 0, jump{detectionTime: s.endTime, earlierLimit: c.limit, earlierRate: c.punctualRate,
-			isRising: true}
+		c.startJump(s)
 	}
 	c.followJump(s)
 	if s.startTime < c.base.jumpTime {
@@ -145,7 +143,7 @@ func (c *controller) computeGain(s sample, lateness, headroomGain float64) float
 		gain = min(gain, 0)
 	}
 	switch percent := c.getPercent(); {
-	case c.base.isJump && c.meanPercent > BusyPercent: // The delay may have ended, and the base hide a long queue.
+	case c.isDelayTemporary() && c.meanPercent > BusyPercent: // It may have ended, and the base hide a long queue.
 		saturation := min((c.meanPercent-BusyPercent)/(saturationPercent-BusyPercent), 1)
 		return busyGainFactor * min(gain, math.Log(c.getLeastGoal()/lateness)*saturation)
 	case c.base.hasIdleCores && percent > targetPercent: // The work fills the cores, so it needs no queue.

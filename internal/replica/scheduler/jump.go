@@ -18,9 +18,23 @@ type jump struct {
 	// limit is the one to which followJump has raised it, or 0.
 	limit float64
 	// isRising is set until work that has started after detectionTime ends.
-	isRising      bool
-	hasSlowCommit bool
+	isRising bool
+	// slowBaseLateness is the base at the last slow commit, or 0 once commits are fast. It outlasts the jump's base.
+	slowBaseLateness float64
 }
+
+// startJump keeps the earlier limit while commits are still slow, because the current one is sized for those.
+func (c *controller) startJump(s sample) {
+	c.setLimit(max(c.limit, s.startLoad/c.capacityFactor))
+	if c.jump.slowBaseLateness == 0 {
+		c.jump = jump{earlierLimit: c.limit}
+	}
+	c.safeLimit, c.jump.limit = 0, 0
+	c.jump.detectionTime, c.jump.earlierRate, c.jump.isRising = s.endTime, c.punctualRate, true
+}
+
+// isDelayTemporary reports whether the base includes a delay that can end at any time.
+func (c *controller) isDelayTemporary() bool { return c.base.isJump || c.jump.slowBaseLateness > 0 }
 
 // followJump raises the limit to that which sustains most of the earlier rate at the duration of s (Little's law). That
 // needs slow commits, because a slow machine in every committee looks the same, and would collapse under such a limit.
@@ -44,11 +58,13 @@ func (c *controller) followJump(s sample) {
 func (c *controller) recordCommit(lateness float64) {
 	c.commitLateness = lateness
 	switch j := &c.jump; {
-	case !c.base.isJump:
-	case lateness > c.base.lateness/slowCommitDivisor:
-		j.hasSlowCommit = true
-	case j.hasSlowCommit && lateness < c.base.lateness/fastCommitDivisor:
+	case c.base.isJump && lateness > c.base.lateness/slowCommitDivisor:
+		j.slowBaseLateness = c.base.lateness
+	case lateness < j.slowBaseLateness/fastCommitDivisor:
 		c.setLimit(min(c.limit, j.earlierLimit))
-		j.hasSlowCommit, j.isRising = false, false
+		j.slowBaseLateness, j.isRising = 0, false
+		if !c.base.isJump { // A probe has measured the same delay, which stays in the base until samples lower it.
+			c.base.isJump, c.base.age = true, max(c.base.age, 1)
+		}
 	}
 }
