@@ -14,11 +14,13 @@ On a terminal, a key command stays in the foreground process group, so that it c
 
 ## Fix
 
-Not fixed, and not attempted for lack of time. A command that ignores SIGINT would survive the second Ctrl-C, and could not restore the terminal after a prompt.
+The proxy starts its commands with SIGINT ignored, and kills them itself at the second signal. Before, a second SIGTERM left them running. Other programs and the SDK are unchanged, because a command that ignored Ctrl-C would outlive them. A killed command can no longer restore the terminal, so its caller does, also at a timeout.
+
+A command that installs its own handler for SIGINT still receives it.
 
 ## Test
 
-`TestKnownIssueTerminalInterruptEndsACommand` in `internal/node/identity` is an expected failure.
+`TestCommandOutlastsADeferredInterrupt`, `TestSecondSignalKillsTheCommandAndTheProcess` and `TestKilledPromptLeavesTheEchoOn` in `internal/node/identity` fail without their parts of the fix.
 
 ## Cost
 

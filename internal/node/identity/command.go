@@ -34,11 +34,17 @@ func runCommand(ctx context.Context, timeout time.Duration, script string, input
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout,
 		fmt.Errorf("its timeout is %v (%w)", timeout, context.DeadlineExceeded))
 	defer cancel()
+	if shutdown := activeShutdown.Load(); shutdown != nil {
+		shutdown.running.RLock()
+		defer shutdown.running.RUnlock()
+		defer context.AfterFunc(shutdown.ctx, cancel)()
+		script = "trap '' INT; " + script
+	}
 	var output limitedBuffer
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &output, os.Stderr
 	command.WaitDelay = outputTimeout
-	killAllOnCancel(command)
+	defer killAllOnCancel(command)()
 	err := command.Run()
 	switch {
 	case ctx.Err() != nil:

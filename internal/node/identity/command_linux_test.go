@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestCanceledCommandLeavesNoProcess(t *testing.T) {
@@ -50,19 +49,53 @@ func TestCommandPromptsAndIsKilledOnATerminal(t *testing.T) {
 	})
 }
 
-// A proxy that shuts down does not cancel the context of a running call.
-func TestKnownIssueTerminalInterruptEndsACommand(t *testing.T) {
+// Ctrl-C sends SIGINT to the foreground group, whose leader is the test's process.
+func TestCommandOutlastsADeferredInterrupt(t *testing.T) {
 	runOnTerminal(t, func() {
-		_, stop := signal.NotifyContext(t.Context(), syscall.SIGINT)
+		interrupted, stop := signal.NotifyContext(t.Context(), syscall.SIGINT)
 		defer stop()
-		knownissue.Bug{Name: "terminal-interrupt-fails-proxy-call"}.ExpectFailure(t, func() error {
-			// Ctrl-C sends SIGINT to the foreground group, whose leader is this process.
-			_, err := runCommand(t.Context(), time.Minute, "kill -INT -$PPID; true", nil)
-			if err != nil && !strings.Contains(err.Error(), "signal: interrupt") {
-				t.Fatal(err)
-			}
-			return err
-		})
+		defer DeferCommandInterrupts()()
+		output, err := runCommand(t.Context(), time.Minute, `sh -c "kill -INT -$PPID; head -n 1 /dev/tty"`, nil)
+		if <-interrupted.Done(); err != nil || string(output) != "1234\n" {
+			t.Errorf("the prompt returned %q and the error %v", output, err)
+		}
+	})
+}
+
+func TestSecondSignalKillsTheCommandAndTheProcess(t *testing.T) {
+	const variable = "TEST_RECEIVES_SIGNALS"
+	if os.Getenv(variable) != "" {
+		defer DeferCommandInterrupts()()
+		go func() {
+			_, _ = runCommand(t.Context(), time.Hour, "while kill -TERM $PPID; do sleep 0.1; done; sleep 100", nil)
+		}()
+		time.Sleep(time.Minute)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), variable+"=1")
+	reader, writer, err := os.Pipe()
+	protocoltest.Require(0, err)
+	defer reader.Close()
+	child.Stderr = writer // The command inherits it.
+	if err := child.Run(); err == nil || err.Error() != "signal: terminated" {
+		t.Errorf("the process ended with %v, expected SIGTERM", err)
+	}
+	protocoltest.Require(0, errors.Join(writer.Close(), reader.SetReadDeadline(time.Now().Add(30*time.Second))))
+	if _, err := io.ReadAll(reader); err != nil {
+		t.Errorf("the command still runs: %v", err)
+	}
+}
+
+func TestKilledPromptLeavesTheEchoOn(t *testing.T) {
+	runOnTerminal(t, func() {
+		ctx, stop := signal.NotifyContext(t.Context(), syscall.SIGUSR1)
+		defer stop()
+		_, err := runCommand(ctx, time.Minute, "stty -echo </dev/tty && kill -USR1 $PPID && sleep 100", nil)
+		settings := protocoltest.Require(unix.IoctlGetTermios(int(os.Stdin.Fd()), unix.TCGETS))
+		if err == nil || ctx.Err() == nil || settings.Lflag&unix.ECHO == 0 {
+			t.Errorf("the error is %v and the flags are %#x, expected a cancellation and ECHO", err, settings.Lflag)
+		}
 	})
 }
 

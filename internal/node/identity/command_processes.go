@@ -7,18 +7,39 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 )
 
 // killAllOnCancel makes the end of command's context kill the processes that it has started too. They get a process
 // group of their own, unless they may prompt on a terminal, which only the foreground group can read.
-func killAllOnCancel(command *exec.Cmd) {
-	if terminal, err := os.Open("/dev/tty"); err == nil {
-		_ = terminal.Close()
-		command.Cancel = func() error { return killProcessTree(command.Process.Pid) }
-		return
+// The caller calls release after the command's end.
+func killAllOnCancel(command *exec.Cmd) (release func()) {
+	terminal, err := os.Open("/dev/tty")
+	if err != nil {
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+		return func() {}
 	}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	restoreTerminal := saveTerminal(int(terminal.Fd()))
+	command.Cancel = func() error {
+		defer restoreTerminal() // A killed prompt leaves the echo off.
+		return killProcessTree(command.Process.Pid)
+	}
+	return func() { _ = terminal.Close() }
+}
+
+// saveTerminal returns a function that restores the terminal's settings if this process is in the foreground. Any
+// other would be stopped.
+func saveTerminal(descriptor int) (restore func()) {
+	saved, savedErr := term.GetState(descriptor)
+	return func() {
+		group, groupErr := unix.IoctlGetInt(descriptor, unix.TIOCGPGRP)
+		if savedErr == nil && groupErr == nil && group == syscall.Getpgrp() {
+			_ = term.Restore(descriptor, saved) // The terminal may be gone.
+		}
+	}
 }
 
 // killProcessTree kills a process and the descendants that /proc lists.

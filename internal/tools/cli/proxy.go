@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/tools/proxy"
 )
 
@@ -37,6 +38,7 @@ Whoever can connect to the socket has the tenant's certificate, and the keys tha
 		if err := cmp.Or(spendingErr, approverErr); err != nil {
 			return err
 		}
+		defer identity.DeferCommandInterrupts()()
 		listener, err := proxy.Listen(socketPath, allowsGroup)
 		if err != nil {
 			return err
