@@ -87,7 +87,8 @@ func TestTitleThatIsShapedLikeTheVaultIDsIsRefused(t *testing.T) {
 
 func TestTitleWithACurveOrTheLengthOfAVaultIDIsRefused(t *testing.T) {
 	for _, content := range []string{"Curve:,secp256k1\nw-1\nw-2\n", "Vaults for May 2026,secp256k1\nv-1,secp256k1\n",
-		"Onboarding-2027-Q1\nclient-00000001001\nclient-00000001002\n"} {
+		"Onboarding-2027-Q1\nclient-00000001001\nclient-00000001002\n", "vaults-2027,secp256k1\nw-1\n",
+		"q3,secp256k1\n\nacme-1\nbeta-2\n"} {
 		requireRefusedLine(t, content, 1)
 	}
 }
@@ -159,6 +160,9 @@ func TestUnsplitRowsAreRefusedWithTheLine(t *testing.T) {
 		"v-1\nv-2 ecdsa\n",
 		"v-1\nv-2 Schnorr\n",
 		"v-1\necdsa\n",
+		"v-1\nv-2 (ecdsa)\n",
+		"v-1\nv-2:ecdsa\n",
+		"v-1\nv-2 --scheme=ecdsa\n",
 		"vault_id,owner\nv-2;Doe, John\n",
 		"owner,vault_id\nDoe, John;v-2\n",
 		"client,vault_id,notes\nDoe,\u00a0John,v-1\n",

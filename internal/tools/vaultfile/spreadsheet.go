@@ -32,7 +32,8 @@ var (
 	datePattern = compileLazily(
 		`^(?:(\d\d?-` + monthNames + `(-\d+)?|` + monthNames + `-\d\d)$|\d\d?/\d\d?/(\d\d){1,2}$|\d\d?\.\d\d?\.\d{4}$)`)
 	// unsplitRowPattern matches a row whose delimiter differs from the rest of the file, or a line of text output.
-	unsplitRowPattern  = compileLazily(`(?i)[,;|]$|[,;| ]` + keyTypeNames + `($|[,;| ])`)
+	unsplitRowPattern = compileLazily(
+		`(?i)[,;|]$|[,;| ]` + keyTypeNames + `($|[,;| ])|[(\[:=]` + keyTypeNames + `[)\]]?$`)
 	curveColumnPattern = compileLazily(`(?i)^(curve|` + keyTypeNames + `)$`)
 	// identifierPattern matches a word with a letter and a digit.
 	identifierPattern = compileLazily(`^[\pL\d_-]*(\pL[_-]*\d|\d[_-]*\pL)[\pL\d_-]*$`)
