@@ -47,7 +47,7 @@ func (p ApprovalPolicy) encodePolicy(tenantKeys ...crypto.PublicKey) (_ *protoco
 // EnrollApprovers is ReplaceSpendingKey that also replaces the tenant's approvers. From then on Sign and SignPSBT fail,
 // and each signature needs a SignatureRequest. The zero policy removes all approvers.
 //
-// Three replicas could present an earlier link to operators that join later. So the call fails with ErrConflict if
+// Three replicas could present an earlier link to operators that lose disks. So the call fails with ErrConflict if
 // spendingKey has had a policy that allows more, and the caller should destroy the earlier keys. For a tenant without a
 // vault or an enrollment, the call is also the first enrollment, and names a discarded key in link 0. It enrolls
 // nothing before recoveryKey has signed.

@@ -52,8 +52,7 @@ type AuditOptions struct {
 	StartIndex uint64
 	// IncludeEnrollments adds the changes of the tenant's spending keys.
 	IncludeEnrollments bool
-	// IncludeVaultChanges adds closings, reopenings and redraws. Their records name a key but no tenant, so a faulty
-	// replica can add those of another tenant's keys to a tenant's listing.
+	// IncludeVaultChanges adds closings, reopenings and redraws.
 	IncludeVaultChanges bool
 	// OnProgress, if set, is called after each page. A page of a ledger that is not indexed yet may hold no event.
 	OnProgress func()
@@ -155,17 +154,31 @@ func (o auditQuery) verifyPage(
 	return page, nil
 }
 
-// joinPages returns the events of a and b up to the lower of their ends, or nil if their subjects differ.
+// joinPages returns the events of a and b up to the lower of their ends, or nil if their subjects or their vault
+// changes differ. The record of a vault change does not prove its tenant.
 func joinPages(a, b *auditPage) *auditPage {
 	if a.tenant != b.tenant || a.publicKey != b.publicKey {
 		return nil
 	}
 	joined := &auditPage{events: slices.Concat(a.events, b.events), endIndex: min(a.endIndex, b.endIndex)}
+	if !slices.Equal(a.listVaultChanges(joined.endIndex), b.listVaultChanges(joined.endIndex)) {
+		return nil
+	}
 	slices.SortFunc(joined.events, func(a, b *AuditEvent) int { return cmp.Compare(a.LedgerIndex, b.LedgerIndex) })
 	joined.events = slices.CompactFunc(joined.events,
 		func(a, b *AuditEvent) bool { return a.LedgerIndex == b.LedgerIndex })
 	joined.events = slices.DeleteFunc(joined.events, func(e *AuditEvent) bool { return e.LedgerIndex >= joined.endIndex })
 	return joined
+}
+
+// listVaultChanges returns their ledger indices below endIndex.
+func (p *auditPage) listVaultChanges(endIndex uint64) (indices []uint64) {
+	for _, event := range p.events {
+		if event.IsVaultChange() && event.LedgerIndex < endIndex {
+			indices = append(indices, event.LedgerIndex)
+		}
+	}
+	return indices
 }
 
 // readAuditPage lowers query.pageSize if a round times out: the responses of all endpoints may share a slow link.

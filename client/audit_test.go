@@ -14,6 +14,7 @@ import (
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/auditlog"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -149,5 +150,22 @@ func TestKeyThatEnrollsAndEndorsesItselfIsCalledOnce(t *testing.T) {
 	if err != nil || len(signatures) != 3 || signatures[1] != signatures[2] || credential.callCount != 1 {
 		t.Errorf("%d calls returned %v and error %v, expected one call for the last two", credential.callCount, signatures,
 			err)
+	}
+}
+
+// A lying replica can prove the closing of any tenant's vault, because that record names only a key.
+func TestVaultChangeOfOneReplicaJoinsNoPage(t *testing.T) {
+	newPage := func(endIndex uint64, closingIndices ...uint64) *auditPage {
+		page := &auditPage{tenant: ledgertest.Tenant, endIndex: endIndex}
+		for _, index := range closingIndices {
+			page.events = append(page.events, &AuditEvent{Kind: auditlog.KindClosing, LedgerIndex: index})
+		}
+		return page
+	}
+	if joined := joinPages(newPage(9, 3), newPage(9, 3, 5)); joined != nil {
+		t.Errorf("the joined page has %d events, expected no page", len(joined.events))
+	}
+	if joined := joinPages(newPage(4, 3), newPage(9, 3, 5)); joined == nil || len(joined.events) != 1 {
+		t.Errorf("the page is %v, expected the one event on which both agree", joined)
 	}
 }

@@ -124,7 +124,7 @@ func (c *Client) exportLedger(ctx context.Context, splicer *ledgerSplicer) error
 	return splicer.checkCompletion()
 }
 
-// BackUpReferee streams one replica's backup file, with every record that was committed before the call. It
+// BackUpReferee streams one replica's backup file, with every record that was certified before the call. It
 // verifies nothing, needs an administrator's certificate, and fails over like StreamKeyFile.
 func (c *Client) BackUpReferee(ctx context.Context, output io.Writer) error {
 	return c.rewriteLostStream(ctx, output, func(ctx context.Context, output io.Writer) error {

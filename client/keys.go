@@ -68,7 +68,7 @@ func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
 	} else if waitForIndex == nil {
 		waitForIndex = c.startIndexRead(vaultID, key.LedgerIndex)
 	}
-	switch currentIndex, err := c.waitWhileTwoAreConnected(ctx, waitForIndex); {
+	switch currentIndex, err := waitWhileTwoAreConnected(ctx, c, waitForIndex); {
 	case err != nil:
 		return nil, err
 	case currentIndex > key.LedgerIndex:
@@ -151,17 +151,6 @@ func (c *Client) ReshareKeyWithSigner(ctx context.Context, vaultID string, spend
 				vaultID, key.Generation, key.PublicKey, previous.Generation, previous.PublicKey)
 	}
 	return key, err
-}
-
-// CheckKey asks the vault's current committee to prove possession of its shares to the referee.
-func (c *Client) CheckKey(ctx context.Context, vaultID string) (*keyforgev1.CheckKeyResponse, error) {
-	if err := protocol.ValidateVaultID(vaultID); err != nil {
-		return nil, newArgumentError(err)
-	}
-	result, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.CheckKeyResponse, error) {
-		return service.CheckKey(ctx, &keyforgev1.CheckKeyRequest{VaultId: vaultID})
-	})
-	return checkResponse(ctx, c, result, err)
 }
 
 // ListKeys iterates over the tenant's keys in byte order of their vault IDs, starting after afterVaultID,

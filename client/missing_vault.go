@@ -65,9 +65,12 @@ const secondConnectionTimeout = time.Second
 
 var errOneConnection = errors.New("only one endpoint accepts a connection")
 
-// waitWhileTwoAreConnected returns 0 instead of waiting for a replica that is down or cut off, so that a profile with
-// two endpoints still reads keys then. A replica that is up accepts connections, even if another one stalls it.
-func (c *Client) waitWhileTwoAreConnected(ctx context.Context, waitForIndex indexWaiter) (uint64, error) {
+// waitWhileTwoAreConnected returns the zero value instead of waiting for a replica that is down or cut off, so that a
+// profile with two endpoints still reads keys then. A replica that is up accepts connections, even if another one
+// stalls it.
+func waitWhileTwoAreConnected[T any](
+	ctx context.Context, c *Client, readConfirmed func(context.Context) (T, error),
+) (zero T, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(remainingCallDelay, func() {
@@ -79,11 +82,11 @@ func (c *Client) waitWhileTwoAreConnected(ctx context.Context, waitForIndex inde
 		cancel(errOneConnection)
 	})
 	defer timer.Stop()
-	index, err := waitForIndex(ctx)
+	result, err := readConfirmed(ctx)
 	if err != nil && errors.Is(context.Cause(ctx), errOneConnection) {
-		return 0, nil
+		return zero, nil
 	}
-	return index, err
+	return result, err
 }
 
 func (c *Client) countConnectedEndpoints(ctx context.Context) int32 {

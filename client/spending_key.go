@@ -47,10 +47,10 @@ func (c *Client) readSpendingKey(ctx context.Context) (*SpendingKeyStatus, error
 	return status, c.followPendingChain(status)
 }
 
-// EnrollSpendingKey enrolls an Ed25519 or P-256 credential. That takes effect at once if current is the tenant's
-// current credential, or if the tenant has neither a vault nor a credential. Otherwise pass nil: the result then
-// shows credential as pending, until the enrollment delay ends. Repeating the call changes nothing.
-// It only resumes a suspended credential; call EnrollCredentials or ReplaceSpendingKey instead.
+// EnrollSpendingKey resumes the suspended credential of a tenant without a recovery key. The referee refuses a new one:
+// call EnrollCredentials or ReplaceSpendingKey for that. The call takes effect at once if current is the tenant's
+// current credential. Otherwise pass nil: the result then shows credential as pending, until the enrollment delay ends.
+// Repeating the call changes nothing.
 func (c *Client) EnrollSpendingKey(ctx context.Context, credential, current crypto.Signer) (*SpendingKeyStatus, error) {
 	key, keyErr := protocol.NewSpendingKey(credential.Public())
 	if keyErr != nil {

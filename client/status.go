@@ -14,15 +14,59 @@ import (
 const leaderStatusTimeout = 3 * time.Second
 
 // GetStatus returns the leader's view of the cluster or, if no leader is reachable, that of another replica. The ledger
-// that the response describes is current only if its Replica is its Leader.
+// that the response describes is current only if it is Ready or Serving. It then shows every ejection that two
+// replicas list, or has a problem that says why they have not confirmed that.
 func (c *Client) GetStatus(ctx context.Context) (*keyforgev1.GetStatusResponse, error) {
-	status, err := invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
-		return service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
-	})
-	if err != nil || isLeaderStatus(status) {
+	status, err := c.readStatus(ctx, nil)
+	if err != nil || !isCurrentStatus(status) {
 		return status, err
 	}
-	return cmp.Or(c.findLeaderStatus(ctx), status), nil
+	limited, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
+	defer cancel()
+	ejectedNames, err := c.listEjectedOperators(limited)
+	if err != nil {
+		status.Problems = append(status.Problems, &keyforgev1.Problem{
+			Description: fmt.Sprintf("no second replica has confirmed this status: %v", err),
+			Remedy:      "repeat it, or compare the replicas with `keyforge status --endpoint`"})
+	} else if checkEjections(status, ejectedNames) != nil { // A verdict may have followed the first response.
+		return c.readStatus(ctx, ejectedNames)
+	}
+	return status, nil
+}
+
+// readStatus returns a status that passes checkEjections.
+func (c *Client) readStatus(ctx context.Context, ejectedNames []string) (*keyforgev1.GetStatusResponse, error) {
+	return invokeWithRetry(ctx, c.replicas, func(service serviceClient) (*keyforgev1.GetStatusResponse, error) {
+		status, err := service.GetStatus(ctx, new(keyforgev1.GetStatusRequest))
+		if err != nil {
+			return nil, err
+		} else if !isLeaderStatus(status) {
+			status = cmp.Or(c.findLeaderStatus(ctx), status)
+		}
+		if err := checkEjections(status, ejectedNames); err != nil {
+			return nil, err
+		}
+		return status, nil
+	})
+}
+
+func isCurrentStatus(status *keyforgev1.GetStatusResponse) bool {
+	return status.GetReady() || status.GetServing()
+}
+
+// checkEjections refuses a current status that omits one of ejectedNames.
+func checkEjections(status *keyforgev1.GetStatusResponse, ejectedNames []string) error {
+	isShown := make(map[string]bool)
+	for _, operator := range status.GetOperators() {
+		isShown[operator.GetName()] = operator.GetState() == keyforgev1.OperatorState_OPERATOR_STATE_EJECTED
+	}
+	for index, name := range ejectedNames {
+		if isCurrentStatus(status) && (!isShown[name] || status.GetVerdictCount() <= uint64(index)) {
+			return newVerificationError("the status in the name of %q omits the verdict against %q, which two replicas list",
+				status.GetReplica(), name)
+		}
+	}
+	return nil
 }
 
 func isLeaderStatus(status *keyforgev1.GetStatusResponse) bool {

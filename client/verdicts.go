@@ -55,7 +55,7 @@ func (c *Client) ListVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[
 }
 
 // WatchVerdicts is like ListVerdicts, but then yields new verdicts until ctx ends, each once, also across
-// failovers. After a disaster recovery it may repeat verdicts. To resume later, pass the last Cursor as afterIndex.
+// failovers. After a last resort it may repeat verdicts. To resume later, pass the last Cursor as afterIndex.
 // It logs an outage and its end to slog.Default.
 func (c *Client) WatchVerdicts(ctx context.Context, afterIndex uint64) iter.Seq2[Verdict, error] {
 	return c.WatchVerdictsAndOutages(ctx, afterIndex, func(cause error) {
@@ -109,6 +109,10 @@ func iterateVerdicts(
 	afterIndex uint64, isWatch bool, readPage func(afterIndex uint64) (verdicts []Verdict, hasMore bool, err error),
 ) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
+		if afterIndex == afterAllVerdicts {
+			yield(Verdict{}, newArgumentError(fmt.Errorf("the index %d is beyond every ledger", afterIndex)))
+			return
+		}
 		for after, hasMore := afterIndex, true; hasMore || isWatch; {
 			var verdicts []Verdict
 			var err error
@@ -157,8 +161,29 @@ func (c *Client) readVerdictPage(
 
 // verdictListing is a page of verdicts without their evidence.
 type verdictListing struct {
-	cursors []uint64
-	hasMore bool
+	cursors   []uint64
+	operators []string
+	hasMore   bool
+}
+
+// listEjectedOperators returns the names on which two replicas agree. It returns none unless two endpoints accept a
+// connection.
+func (c *Client) listEjectedOperators(ctx context.Context) ([]string, error) {
+	if c.GetEndpointCount() == 1 {
+		return nil, nil
+	}
+	return waitWhileTwoAreConnected(ctx, c, func(ctx context.Context) (names []string, _ error) {
+		for cursor := uint64(0); ; {
+			listing, err := c.readVerdictCursors(ctx, cursor, 0)
+			if err != nil {
+				return nil, err
+			}
+			if names = append(names, listing.operators...); !listing.hasMore || len(listing.cursors) == 0 {
+				return names, nil
+			}
+			cursor = listing.cursors[len(listing.cursors)-1]
+		}
+	})
 }
 
 // readVerdictCursors returns the page after cursor, on which two replicas agree if there are two endpoints.
@@ -178,12 +203,13 @@ func (c *Client) readVerdictCursors(
 		listing := &verdictListing{hasMore: page.GetHasMore() || len(page.GetVerdicts()) > verdictPageSize}
 		for _, verdict := range page.GetVerdicts()[:min(len(page.GetVerdicts()), verdictPageSize)] {
 			listing.cursors = append(listing.cursors, verdict.GetCursor())
+			listing.operators = append(listing.operators, verdict.GetOperator())
 		}
 		return listing, nil
 	}
 	findPage := func() *verdictListing {
 		return findJoinedPage(ctx, c, requestPage, convertPage, func(a, b *verdictListing) *verdictListing {
-			if a.hasMore != b.hasMore || !slices.Equal(a.cursors, b.cursors) {
+			if a.hasMore != b.hasMore || !slices.Equal(a.cursors, b.cursors) || !slices.Equal(a.operators, b.operators) {
 				return nil
 			}
 			return a

@@ -28,4 +28,4 @@ These reads, except that of a found key, fail while a client with several endpoi
 
 ## What remains
 
-`status` and `key check` report one replica's own observations: its links, and the proofs that it has received. Honest replicas differ in those, so no agreement can be required. No other fix was tried (`TestKnownIssueOneReplicaFalsifiesTheStatusAndAKeyCheck`). A repeated create and an export return a certified generation, and do not claim that it is the latest.
+`status` and `key check` [followed later](one-replica-falsifies-status-and-key-check.md). A repeated create and an export return a certified generation, and do not claim that it is the latest.

@@ -1,6 +1,6 @@
 # The simulation takes a copied entry of a fork for the history
 
-This bug is open. It is in the simulation's check, and not in the product.
+This bug was in the simulation's check, and not in the product.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A lying leader had given two followers another form of entry 167, which was neve
 
 ## Fix
 
-None yet. The check is unchanged, because a change needs a second reviewer. It should record the forked form when the attack creates it.
+The attack reports each record that it forges. A replica whose first new entry is one of those is on the other branch, as one was before if the history already had the original. Every other difference is still a violation.
 
 ## Test
 
-`TestKnownIssueCheckTakesACopiedForkForTheHistory` in `internal/testbed/simulation`, an expected failure. It puts the forked form into the history directly, because every change of a session's timing moves the failing seeds.
+`TestCheckDoesNotTakeACopiedForkForTheHistory` fails without the fix, with the symptom's message. It replaces the expected failure, which edited the history without an attack.

@@ -177,7 +177,7 @@ type KeyforgeServiceClient interface {
 	GetCredentials(context.Context, *GetCredentialsRequest) (*GetCredentialsResponse, error)
 	// Returns the self-contained evidence file of one verdict.
 	ExportEvidence(context.Context, *ExportEvidenceRequest) (*ExportEvidenceResponse, error)
-	// Returns the self-contained file of one key, with all its generations. Refuses one above 48 MiB.
+	// Returns the self-contained file of one key, with its unpruned generations. Refuses one above 48 MiB.
 	ExportKey(context.Context, *ExportKeyRequest) (*ExportKeyResponse, error)
 	// Streams the file of ExportKey, at any size.
 	StreamKeyFile(context.Context, *StreamKeyFileRequest) (*connect.ServerStreamForClient[StreamKeyFileResponse], error)
@@ -788,7 +788,7 @@ type KeyforgeServiceHandler interface {
 	GetCredentials(context.Context, *GetCredentialsRequest) (*GetCredentialsResponse, error)
 	// Returns the self-contained evidence file of one verdict.
 	ExportEvidence(context.Context, *ExportEvidenceRequest) (*ExportEvidenceResponse, error)
-	// Returns the self-contained file of one key, with all its generations. Refuses one above 48 MiB.
+	// Returns the self-contained file of one key, with its unpruned generations. Refuses one above 48 MiB.
 	ExportKey(context.Context, *ExportKeyRequest) (*ExportKeyResponse, error)
 	// Streams the file of ExportKey, at any size.
 	StreamKeyFile(context.Context, *StreamKeyFileRequest, *connect.ServerStream[StreamKeyFileResponse]) error

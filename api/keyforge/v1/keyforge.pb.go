@@ -310,7 +310,8 @@ func (x *KeyQuery) GetCredentials() bool {
 
 type CreateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 256 bytes of UTF-8, without control characters or surrounding white space.
+	// 1 to 256 bytes of UTF-8, without control characters or surrounding white space. docs/api.md has the further limits
+	// of a new ID.
 	VaultId string `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
 	// "ed25519" or "secp256k1". The default is the first, or the second with scheme "ecdsa".
 	Curve string `protobuf:"bytes,2,opt,name=curve,proto3" json:"curve,omitempty"`
@@ -1138,8 +1139,10 @@ func (x *ReshareKeyResponse) GetLedger() *LedgerProof {
 }
 
 type CheckKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VaultId       string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	VaultId string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
+	// Up to 32 random bytes. If set, the response has the holders' proofs, which cannot predate this nonce.
+	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1184,13 @@ func (x *CheckKeyRequest) GetVaultId() string {
 	return ""
 }
 
+func (x *CheckKeyRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
 type CheckKeyResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VaultId    string                 `protobuf:"bytes,1,opt,name=vault_id,json=vaultId,proto3" json:"vault_id,omitempty"`
@@ -1189,7 +1199,9 @@ type CheckKeyResponse struct {
 	// Number of holders with result HOLDER_RESULT_PROVED.
 	ProvedCount uint32 `protobuf:"varint,4,opt,name=proved_count,json=provedCount,proto3" json:"proved_count,omitempty"`
 	// Every member of the current committee, in index order.
-	Holders       []*Holder `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Holder `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The referee's part of the challenge, if the request has a nonce.
+	Salt          []byte `protobuf:"bytes,6,opt,name=salt,proto3,oneof" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,12 +1271,21 @@ func (x *CheckKeyResponse) GetHolders() []*Holder {
 	return nil
 }
 
+func (x *CheckKeyResponse) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
 // Holder is one member's result in a possession check.
 type Holder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Operator      string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	Result        HolderResult           `protobuf:"varint,3,opt,name=result,proto3,enum=keyforge.v1.HolderResult" json:"result,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Operator string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Result   HolderResult           `protobuf:"varint,3,opt,name=result,proto3,enum=keyforge.v1.HolderResult" json:"result,omitempty"`
+	// The encoded proof of HOLDER_RESULT_PROVED, if the request has a nonce.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3,oneof" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1339,13 @@ func (x *Holder) GetResult() HolderResult {
 		return x.Result
 	}
 	return HolderResult_HOLDER_RESULT_UNSPECIFIED
+}
+
+func (x *Holder) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 // Verdict is the permanent ejection of an operator, on stored evidence.
@@ -2784,9 +2812,10 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"\x12ReshareKeyResponse\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.keyforge.v1.KeyR\x03key\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.keyforge.v1.KeyCertificateR\vcertificate\x120\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\",\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x18.keyforge.v1.LedgerProofR\x06ledger\"B\n" +
 	"\x0fCheckKeyRequest\x12\x19\n" +
-	"\bvault_id\x18\x01 \x01(\tR\avaultId\"\xbd\x01\n" +
+	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xdf\x01\n" +
 	"\x10CheckKeyResponse\x12\x19\n" +
 	"\bvault_id\x18\x01 \x01(\tR\avaultId\x12\x1e\n" +
 	"\n" +
@@ -2794,11 +2823,15 @@ const file_keyforge_v1_keyforge_proto_rawDesc = "" +
 	"generation\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12!\n" +
 	"\fproved_count\x18\x04 \x01(\rR\vprovedCount\x12-\n" +
-	"\aholders\x18\x05 \x03(\v2\x13.keyforge.v1.HolderR\aholders\"m\n" +
+	"\aholders\x18\x05 \x03(\v2\x13.keyforge.v1.HolderR\aholders\x12\x17\n" +
+	"\x04salt\x18\x06 \x01(\fH\x00R\x04salt\x88\x01\x01B\a\n" +
+	"\x05_salt\"\x92\x01\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x121\n" +
-	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\"\x98\x02\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x19.keyforge.v1.HolderResultR\x06result\x12\x19\n" +
+	"\x05proof\x18\x04 \x01(\fH\x00R\x05proof\x88\x01\x01B\b\n" +
+	"\x06_proof\"\x98\x02\n" +
 	"\aVerdict\x12!\n" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x1a\n" +
@@ -3160,6 +3193,8 @@ func file_keyforge_v1_keyforge_proto_init() {
 	file_keyforge_v1_spending_proto_init()
 	file_keyforge_v1_status_proto_init()
 	file_keyforge_v1_vault_proto_init()
+	file_keyforge_v1_keyforge_proto_msgTypes[16].OneofWrappers = []any{}
+	file_keyforge_v1_keyforge_proto_msgTypes[17].OneofWrappers = []any{}
 	file_keyforge_v1_keyforge_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -742,7 +742,7 @@ type GetSpendingKeyResponse struct {
 	// The policy epoch of the next link that states approvers, or none: a Unix time in seconds after the highest link's
 	// record, the selection of protocol version 7 and the latest last resort. 0 before that selection.
 	NextPolicyEpoch uint32 `protobuf:"varint,20,opt,name=next_policy_epoch,json=nextPolicyEpoch,proto3" json:"next_policy_epoch,omitempty"`
-	// A disaster recovery suspends the tenant's signatures until AcceptLoss.
+	// The last resort suspends the tenant's signatures until AcceptLoss.
 	AwaitsLossAcceptance bool `protobuf:"varint,21,opt,name=awaits_loss_acceptance,json=awaitsLossAcceptance,proto3" json:"awaits_loss_acceptance,omitempty"`
 	// Approvals should have a policy_epoch, because an approver was removed and added again, or may have been by a
 	// link that a disaster recovery has lost. It stays set.

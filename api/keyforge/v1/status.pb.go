@@ -49,7 +49,7 @@ const (
 	Reason_REASON_DISK_FULL Reason = 13
 	// The ledger is shorter than the caller's pinned checkpoint.
 	Reason_REASON_LEDGER_BEHIND Reason = 14
-	// A disaster recovery suspends the tenant's creates, signatures, exports and closings until AcceptLoss.
+	// The last resort suspends the tenant's creates, signatures, exports and closings until AcceptLoss.
 	Reason_REASON_CREATES_SUSPENDED Reason = 15
 )
 
@@ -253,7 +253,8 @@ const (
 	OperatorState_OPERATOR_STATE_EJECTED OperatorState = 5
 	// No longer drawn. It becomes retired once all of its keys are reshared, closed or exempt.
 	OperatorState_OPERATOR_STATE_RETIRING OperatorState = 6
-	// Offline for repair.lost_after, or failed a possession check. Its shares do not count as live. Not a verdict.
+	// Offline for repair.lost_after, or failed possession checks of three keys. Its shares do not count as live. Not a
+	// verdict.
 	OperatorState_OPERATOR_STATE_LOST OperatorState = 7
 )
 
@@ -439,7 +440,7 @@ func (MemberState) EnumDescriptor() ([]byte, []int) {
 	return file_keyforge_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
-// ErrorDetail accompanies every error of the service.
+// ErrorDetail accompanies every error of the service, except one with the code "internal".
 type ErrorDetail struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=keyforge.v1.Reason" json:"reason,omitempty"`

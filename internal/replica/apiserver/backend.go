@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -65,9 +66,8 @@ type LeaderBackend interface {
 	ReshareKey(ctx context.Context, tenantKey signature.PublicKey, vault log.Owner, generation uint32) error
 	// RedrawKey returns nil once the committee that the request draws holds the key.
 	RedrawKey(ctx context.Context, request *record.RequestRedraw) error
-	// CheckKey challenges the committee of the vault's current generation. It returns that generation, the
-	// members that proved possession, and those that responded without a valid proof.
-	CheckKey(ctx context.Context, vault log.Owner) (generation uint32, proved, failed protocol.IndexSet, err error)
+	// CheckKey challenges the committee of the vault's current generation. clientNonce enters the challenge.
+	CheckKey(ctx context.Context, vault log.Owner, clientNonce []byte) (machine.CheckResult, error)
 	// SubmitAdminAction commits an administrator action and returns its ledger index. If the
 	// ledger rejects it, the error is a refusal.Error with the reason Rejected.
 	SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error)

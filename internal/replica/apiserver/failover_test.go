@@ -129,13 +129,6 @@ func TestForwardedCallEndsAtALeaderChange(t *testing.T) {
 	requireError(t, err, client.ErrConflict, "second attempt")
 }
 
-func (b fixtureBackend) CheckKey(context.Context, log.Owner) (_ uint32, proved, failed protocol.IndexSet, _ error) {
-	if b.isPoolUnreachable.Load() {
-		return 0, proved, failed, nil
-	}
-	return 0, proved, failed, refusal.ErrNotLeader
-}
-
 func TestCallWithoutRetriesWaitsForSlowDNS(t *testing.T) {
 	nettest.ReplaceResolver(t, func() []string {
 		time.Sleep(2500 * time.Millisecond)

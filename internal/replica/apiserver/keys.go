@@ -360,15 +360,20 @@ func (s *server) CheckKey(
 func (s *server) checkKey(
 	ctx context.Context, request *keyforgev1.CheckKeyRequest,
 ) (*keyforgev1.CheckKeyResponse, error) {
+	nonce := request.GetNonce()
+	if len(nonce) > len(protocol.Digest{}) {
+		return nil, refusal.New(refusal.InvalidArgument, "nonce has %d bytes, expected at most %d", len(nonce),
+			len(protocol.Digest{}))
+	}
 	found, err := s.readVault(ctx, request.GetVaultId(), nil)
 	if err != nil {
 		return nil, err
 	}
-	generation, proved, failed, err := s.Backend.CheckKey(ctx, found.Owner)
+	result, err := s.Backend.CheckKey(ctx, found.Owner, nonce)
 	if err != nil {
 		return nil, err
 	}
-	view := s.Backend.GetView()
+	generation, view := result.Generation, s.Backend.GetView()
 	vault, err := view.GetVault(found.Hash)
 	if err != nil {
 		return nil, err
@@ -382,6 +387,9 @@ func (s *server) checkKey(
 	}
 	response := &keyforgev1.CheckKeyResponse{VaultId: request.GetVaultId(), Generation: generation,
 		Threshold: uint32(s.Genesis.Threshold)}
+	if len(nonce) > 0 {
+		response.Salt = result.Salt[:]
+	}
 	for sliceIndex, member := range session.Members {
 		index, operator := protocol.Index(sliceIndex+1), view.Registry.Operators[member.Operator]
 		holder := &keyforgev1.Holder{Index: uint32(index), Operator: operator.Name,
@@ -391,10 +399,13 @@ func (s *server) checkKey(
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_EJECTED
 		case operator.Status == state.StatusRetired:
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_RETIRED
-		case proved.Contains(index):
+		case result.Proved.Contains(index):
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_PROVED
 			response.ProvedCount++
-		case failed.Contains(index):
+			if len(nonce) > 0 {
+				holder.Proof = wire.Encode(result.Proofs[index])
+			}
+		case result.Failed.Contains(index):
 			holder.Result = keyforgev1.HolderResult_HOLDER_RESULT_FAILED
 		}
 		response.Holders = append(response.Holders, holder)

@@ -46,6 +46,21 @@ func TestDepositAddressWaitsForTheEnrollment(t *testing.T) {
 	s.requireResponse(t, "GetAddress", request, `"address"`)
 }
 
+func TestDepositAddressOfAPinnedKeyWaitsForTheResumption(t *testing.T) {
+	s := startService(t)
+	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	s.fixture.CommitBody(ledgertest.NewEnroll(s.fixture.GetView(), "alice", deriveSigner("alice"),
+		deriveSigner("spending"), nil))
+	s.issueKey(log.Owner{Tenant: "alice", VaultID: "a"}, "a", group.Ed25519)
+	s.fixture.CommitAction(ledgertest.NewRecovery(s.fixture.GetView(), 5, true))
+	s.witnessedView.Store(s.fixture.GetView())
+	s.fixture.ResumeTenant("alice")
+	const request = `{"vault_id":"a","chain":"solana"}`
+	s.requireResponse(t, "GetAddress", request, uncertifiedText)
+	s.witnessedView.Store(nil)
+	s.requireResponse(t, "GetAddress", request, `"address"`)
+}
+
 func TestVaultReadsWaitOnlyForTheRecordsThatTheyShow(t *testing.T) {
 	s := startService(t)
 	s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})

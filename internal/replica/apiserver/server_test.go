@@ -21,6 +21,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -62,6 +63,8 @@ type service struct {
 	staleView atomic.Pointer[ledger.View]
 	// changeAttestation, if set, changes what each operator signs in AttestLink.
 	changeAttestation atomic.Pointer[func(*attestation)]
+	// checkKey, if set, produces the result of each key check.
+	checkKey atomic.Pointer[func(clientNonce []byte) machine.CheckResult]
 	// withholdsAttestations makes AttestLink fail.
 	withholdsAttestations atomic.Bool
 	// onReadBarrier, if set, runs in each read barrier of the replica at index.

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"sync"
 	"testing"
 	"time"
 
-	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
@@ -18,11 +17,20 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // hideLaterRecords makes the leader answer every read from the present ledger.
 func (s *virtualService) hideLaterRecords() { s.replicas[0].staleView.Store(s.fixture.GetView()) }
+
+func TestVerdictListingRefusesTheLargestIndex(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		var lastErr error
+		for _, err := range s.connectClient(t, "alice", s.endpoints...).ListVerdicts(t.Context(), math.MaxUint64) {
+			lastErr = err
+		}
+		requireError(t, lastErr, client.ErrInvalidArgument, "beyond every ledger")
+	})
+}
 
 func TestOneReplicaCannotHideAKey(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
@@ -254,42 +262,5 @@ func TestOneSlowReplicaDoesNotDelayEvents(t *testing.T) {
 		if duration > leaderDuration*3/2 {
 			t.Errorf("the listing takes %v if all links are slow, and %v at one", duration, leaderDuration)
 		}
-	})
-}
-
-func TestKnownIssueOneReplicaFalsifiesTheStatusAndAKeyCheck(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		session := s.issueKey(log.Owner{Tenant: "alice", VaultID: "v"}, "v", group.Ed25519)
-		earlier := s.cloneLedger()
-		s.fixture.CommitBody(ledgertest.NewEquivocation(session, 1))
-		s.isPoolUnreachable.Store(true) // So the check ends without proofs.
-		// readEjections returns the verdicts in the status, and whether the key check shows the ejection.
-		readEjections := func() (verdictCount uint64, isEjected bool) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			c := s.connectClient(t, "alice", s.endpoints...)
-			holders := protocoltest.Require(c.CheckKey(ctx, "v")).GetHolders()
-			return protocoltest.Require(c.GetStatus(ctx)).GetVerdictCount(),
-				slices.ContainsFunc(holders, func(holder *keyforgev1.Holder) bool {
-					return holder.GetResult() == keyforgev1.HolderResult_HOLDER_RESULT_EJECTED
-				})
-		}
-		if verdictCount, isEjected := readEjections(); verdictCount != 1 || !isEjected {
-			t.Fatalf("an honest leader reports %d verdicts, and the ejection: %t", verdictCount, isEjected)
-		}
-		s.replicas[0].staleView.Store(earlier)
-		verdictCount, isEjected := readEjections()
-		knownissue.Bug{Name: "one-replica-falsifies-status"}.ExpectFailure(t, func() error {
-			if verdictCount == 0 {
-				return errors.New("the status has no verdict, expected 1")
-			}
-			return nil
-		})
-		knownissue.Bug{Name: "one-replica-falsifies-key-check"}.ExpectFailure(t, func() error {
-			if !isEjected {
-				return errors.New("the key check does not show the ejected holder")
-			}
-			return nil
-		})
 	})
 }

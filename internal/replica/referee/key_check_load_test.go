@@ -73,7 +73,7 @@ func TestKeyChecksOfManyTenantsStopNoCreate(t *testing.T) {
 	counts, isRepeated := make([]checkCounts, len(owners)), true
 	var repeatCheck func(tenant int)
 	repeatCheck = func(tenant int) {
-		c.Leader.CheckKey(owners[tenant], func(result machine.CheckResult, err error) {
+		c.Leader.CheckKey(owners[tenant], nil, func(result machine.CheckResult, err error) {
 			if counts[tenant].addResult(c, result, err); isRepeated {
 				repeatCheck(tenant)
 			}
@@ -102,7 +102,7 @@ func TestKeyCheckBehindABacklogReportsNoUnusableKey(t *testing.T) {
 	limitProofRate(c, 400*time.Millisecond)
 	var counts checkCounts
 	for range checksPerTenant {
-		c.Leader.CheckKey(owner, func(result machine.CheckResult, err error) { counts.addResult(c, result, err) })
+		c.Leader.CheckKey(owner, nil, func(result machine.CheckResult, err error) { counts.addResult(c, result, err) })
 	}
 	c.Loop.Advance(20 * time.Second)
 	if counts.proved == 0 || counts.unusable > 0 || counts.proved+counts.overloaded != checksPerTenant {
@@ -116,10 +116,10 @@ func TestCanceledKeyChecksChallengeNobodyAndFreeTheirQuota(t *testing.T) {
 	var counts checkCounts
 	countResult := func(result machine.CheckResult, err error) { counts.addResult(c, result, err) }
 	for range checksPerTenant - 1 {
-		c.Leader.CheckKey(owner, countResult)
+		c.Leader.CheckKey(owner, nil, countResult)
 	}
 	for range 100 {
-		c.Leader.CheckKey(owner, countResult)()
+		c.Leader.CheckKey(owner, nil, countResult)()
 	}
 	c.Loop.Advance(time.Second)
 	if counts != (checkCounts{proved: checksPerTenant - 1}) {

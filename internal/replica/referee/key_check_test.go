@@ -14,7 +14,7 @@ import (
 // startKeyCheck starts a check of vault "0", and returns a function that waits for its result.
 func startKeyCheck(c *refereetest.Cluster) (waitForResult func() machine.CheckResult) {
 	var result *machine.CheckResult
-	c.Leader.CheckKey(c.GetOwner("0"), func(received machine.CheckResult, err error) {
+	c.Leader.CheckKey(c.GetOwner("0"), nil, func(received machine.CheckResult, err error) {
 		c.RequireSuccess(err)
 		result = &received
 	})

@@ -190,7 +190,7 @@ func TestMutatedRecordsStopNoNode(t *testing.T) {
 		}
 		for index := range vaultCount {
 			c.StartReshare(c.Leader, fmt.Sprint("vault-", index), 0)
-			c.Leader.CheckKey(c.GetOwner(fmt.Sprint("vault-", index)), func(machine.CheckResult, error) {})
+			c.Leader.CheckKey(c.GetOwner(fmt.Sprint("vault-", index)), nil, func(machine.CheckResult, error) {})
 		}
 		c.Loop.Advance(20 * time.Second)
 		c.RestartReplica(c.Leader)

@@ -50,8 +50,8 @@ func (n *Node) submitRequest(request *machine.KeyRequest) (cancel func()) {
 
 // CheckKey has the reachable members of the vault's current committee prove possession against a fresh challenge.
 // After cancel, a check that has started continues.
-func (n *Node) CheckKey(owner log.Owner, done func(machine.CheckResult, error)) (cancel func()) {
-	request := &machine.TenantCheck{Tenant: owner.Tenant, VaultHash: n.computeVaultHash(owner)}
+func (n *Node) CheckKey(owner log.Owner, clientNonce []byte, done func(machine.CheckResult, error)) (cancel func()) {
+	request := &machine.TenantCheck{Tenant: owner.Tenant, VaultHash: n.computeVaultHash(owner), ClientNonce: clientNonce}
 	submitCheck := func() {
 		switch vault, err := n.GetView().GetVault(request.VaultHash); {
 		case n.term == nil:

@@ -182,13 +182,10 @@ func (b *backend) ReshareKey(
 	})
 }
 
-func (b *backend) CheckKey(
-	ctx context.Context, owner log.Owner,
-) (generation uint32, proved, failed protocol.IndexSet, err error) {
-	result, err := waitForResult(ctx, b.loop, func(done func(machine.CheckResult, error)) func() {
-		return b.node.CheckKey(owner, done)
+func (b *backend) CheckKey(ctx context.Context, owner log.Owner, clientNonce []byte) (machine.CheckResult, error) {
+	return waitForResult(ctx, b.loop, func(done func(machine.CheckResult, error)) func() {
+		return b.node.CheckKey(owner, clientNonce, done)
 	})
-	return result.Generation, result.Proved, result.Failed, err
 }
 
 func (b *backend) SubmitAdminAction(ctx context.Context, action record.Body) (uint64, error) {

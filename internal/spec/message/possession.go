@@ -27,6 +27,12 @@ func (m *PossessionChallenge) Transcode(c *wire.Codec) {
 	c.Bytes(&m.PublicKey, maxPublicKeySize)
 }
 
+// DeriveCheckNonce returns the Nonce of a challenge. The salt keeps it fresh for the referee, and clientNonce, which
+// may be empty, for the client that has requested the check.
+func DeriveCheckNonce(salt, clientNonce []byte) protocol.Digest {
+	return protocol.ComputeDigest("possession-nonce", salt, clientNonce)
+}
+
 // PossessionProof responds to a PossessionChallenge. A member that cannot obtain its share sets only Nonce.
 type PossessionProof struct {
 	Nonce protocol.Digest

@@ -5,6 +5,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 )
 
@@ -43,6 +44,8 @@ type CheckRequested struct {
 	Generation state.Generation
 	// Operators, unless nil, restricts the challenged members.
 	Operators []protocol.OperatorID
+	// ClientNonce is that of a TenantCheck.
+	ClientNonce []byte
 	// Done is nil for a background check, in which silence counts against a member.
 	Done func(CheckResult, error)
 }
@@ -51,7 +54,9 @@ type CheckRequested struct {
 type TenantCheck struct {
 	Tenant    string
 	VaultHash protocol.Digest
-	Done      func(CheckResult, error)
+	// ClientNonce, which may be empty, enters the challenge.
+	ClientNonce []byte
+	Done        func(CheckResult, error)
 }
 
 // TenantCheckRequested queues a check on the leader.
@@ -65,6 +70,9 @@ type CheckResult struct {
 	Generation uint32
 	// Proved lists the members with a valid proof, and Failed those that responded without one.
 	Proved, Failed protocol.IndexSet
+	// Proofs holds the proof of each member of Proved, and Salt the argument of message.DeriveCheckNonce.
+	Proofs map[protocol.Index]*message.PossessionProof
+	Salt   protocol.Digest
 	// IsBacklogged is set if the check has timed out below the threshold while enough members to reach it were still
 	// answering earlier checks.
 	IsBacklogged bool

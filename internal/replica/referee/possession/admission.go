@@ -115,7 +115,7 @@ func (a *admission) startTenantCheck(request *machine.TenantCheck) error {
 		return err
 	}
 	return a.startCheck(machine.CheckRequested{Requester: request.Tenant, Generation: vault.GetCurrentGeneration(),
-		Done: func(result machine.CheckResult, err error) {
+		ClientNonce: request.ClientNonce, Done: func(result machine.CheckResult, err error) {
 			if result.IsBacklogged {
 				a.windowSize, err = max(a.windowSize/2, 1), errBacklog
 			} else if result.Proved.Count() >= int(a.Genesis.Threshold) {

@@ -3,6 +3,7 @@ package possession
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -146,12 +147,14 @@ func (p *checker) startCheck(request machine.CheckRequested, isForTenant bool) e
 	if _, isRefusal := errors.AsType[*refusal.Error](err); isRefusal {
 		return err
 	} else if err == nil {
-		err = p.ReadRandom(check.challenge.Nonce[:])
+		err = p.ReadRandom(check.result.Salt[:])
 	}
 	if err != nil {
 		p.onReadError(err)
 		return err
 	}
+	check.challenge.Nonce = message.DeriveCheckNonce(check.result.Salt[:], request.ClientNonce)
+	check.result.Proofs = make(map[protocol.Index]*message.PossessionProof)
 	isForeground := request.Done != nil && request.Operators == nil
 	for index, member := range check.session.Members {
 		operator := p.GetView().GetRegistry().Operators[member.Operator]
@@ -216,6 +219,11 @@ func (c *possessionCheck) removeAwaited(member protocol.Index) {
 	c.unreached.Remove(member)
 }
 
+func (c *possessionCheck) addProof(member protocol.Index, proof *message.PossessionProof) {
+	c.result.Proved.Add(member)
+	c.result.Proofs[member] = proof
+}
+
 // handleProof verifies the first response of each challenged member.
 func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof) {
 	p.proofTimes[from.Operator.ID] = p.Now()
@@ -230,7 +238,7 @@ func (p *checker) handleProof(from machine.Peer, proof *message.PossessionProof)
 	check.removeAwaited(member)
 	p.verifyProof(check, member, proof, func(isValid bool) {
 		if isValid {
-			check.result.Proved.Add(member)
+			check.addProof(member, proof)
 		} else {
 			check.result.Failed.Add(member)
 		}
@@ -270,7 +278,11 @@ func (p *checker) finishCheck(check *possessionCheck) {
 	check.result.IsBacklogged = !p.isProved(check) &&
 		check.result.Proved.Count()+check.pendingCount+p.listBusyMembers(check).Count() >= int(p.Genesis.Threshold)
 	if check.done != nil {
-		p.Defer(func() { check.done(check.result, nil) })
+		p.Defer(func() {
+			result := check.result
+			result.Proofs = maps.Clone(result.Proofs) // A verification can still end, and add a proof.
+			check.done(result, nil)
+		})
 	}
 	p.onProgress()
 }

@@ -44,7 +44,7 @@ func (p *checker) handleRelayedProof(from machine.Peer, relayed *message.Relayed
 	p.verifyProof(check, member, &relayed.Proof, func(isValid bool) {
 		if isValid && check.awaited.Contains(member) {
 			check.removeAwaited(member)
-			check.result.Proved.Add(member)
+			check.addProof(member, &relayed.Proof)
 		}
 	})
 }

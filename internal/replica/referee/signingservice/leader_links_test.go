@@ -52,7 +52,7 @@ func TestStatusNamesOperatorsThatOnlyTheLeaderLacks(t *testing.T) {
 func TestKeyCheckCountsHoldersThatOnlyTheLeaderLacks(t *testing.T) {
 	f := startClusterWithBlockedHolders(t)
 	var result *machine.CheckResult
-	f.Leader.CheckKey(f.GetOwner("vault"), func(checked machine.CheckResult, err error) {
+	f.Leader.CheckKey(f.GetOwner("vault"), nil, func(checked machine.CheckResult, err error) {
 		f.RequireSuccess(err)
 		result = &checked
 	})
