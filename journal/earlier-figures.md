@@ -6,6 +6,18 @@ Signed pads, workers and the new admission have outdated these measurements. [Pe
 
 300 operators on 32 AMD EPYC vCPUs, with 70% secp256k1, measured by `scripts/measure.sh`.
 
+### The commits behind the figures of release 0.5.0
+
+| figure | commit |
+|---|---|
+| Failures at 70% of saturation, and `ecdsa-flood` | 8bb6da64 |
+| 3,000 operators | 7c54c4f3 |
+| Schnorr signatures, and ECDSA at a low load (after runs of c5569bf2 and 324f5ae0) | e133697b |
+| ECDSA with `force-resets` | 71174c7c |
+| ECDSA at saturation | fdb4b2dc |
+| The restore | 7888876 |
+| Repair beside clients | 88e9bca9, or fcc6ce82 with the round trip |
+
 ### The runs behind the current figures
 
 Each run followed one of c5569bf2 with the same flags, and none was repeated or discarded. `flood`, `worst-cost`, `selectively-silent` and `peak-worst-delay` ran at commit 8bb6da64, and the others at e133697b. Closed loops ran for 10 s.

@@ -882,11 +882,9 @@ Two gaps remain. Neither was reproduced:
 
 Models that had not written the changes read the tests that the fixes changed. They found these weaker than the fixed behavior allows, and they are not restored yet:
 
-- The simulation's `waitForUpgrade` also delays the disasters of a version 6 ledger, which can be restored. `monitorDeletedStores` takes the number of confirmed replicas from the product, instead of counting restarts. `mayBeLost` never resets.
 - The test of crash images with an unsynced WAL checksum was deleted with that option, although a disk of 0.5.0 can have one.
 - `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which still exits.
 - `TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` sends no pinned size, and so misses the action that a pinned operator also receives.
-- The tests of bulk files no longer detect the removal of two rules of `startsWithTitle` (`titlePattern` and `precedesOnlyGap`), and no test needs the condition on the last resort in `GetAddress`.
 - The API's tests of approvers run at the latest version only.
 - The ported scripts for the witness set exercise the pause of losses, and not the filling of the set.
 
