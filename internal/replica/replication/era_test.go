@@ -217,11 +217,29 @@ func TestOnlyProcessOutlastsIncarnationThatArrivesAfterItsRejoin(t *testing.T) {
 	c.requireFailure(ids[3], ErrOutdatedBoot, ids...)
 }
 
-// The two other peers could have admitted a second process, which is a limit in docs/security.md.
-func TestProcessThatOnlyTwoPeersStillAddressExits(t *testing.T) {
+func TestProcessThatOnlyTwoPeersStillAddressStartsAgain(t *testing.T) {
 	c, ids := rejoinWithoutLatestBoot(t)
 	c.crashReplicas(ids[2])
-	c.requireFailure(ids[3], errSuperseded, subtractElements(ids, ids[2:3])...)
+	c.requireFailure(ids[3], ErrOutdatedBoot, subtractElements(ids, ids[2:3])...)
+}
+
+// The two other peers have admitted its replacement.
+func TestReplacedProcessThatTwoPeersStillAddressExits(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id := ids[2]
+	for _, peer := range ids[:2] {
+		c.blocked[peer][id], c.blocked[id][peer] = true, true
+	}
+	old := c.replaceMachine(id, 0)
+	c.clock.Advance(5 * time.Second)
+	old.connectPeers(ids[:2], func(e *envelope) bool {
+		m, isAnnouncement := e.body.(*announcement)
+		return isAnnouncement && !m.superseded
+	})
+	c.clock.Advance(2 * time.Second)
+	if !errors.Is(old.failure, errSuperseded) {
+		t.Fatalf("the old process has the error %v, expected %v", old.failure, errSuperseded)
+	}
 }
 
 // All peers reach the old process again, after each has confirmed its replacement.

@@ -155,14 +155,17 @@ func (n *Node) mergeIncarnations(from *peer, e *envelope, m *announcement) bool 
 	for _, p := range n.peers {
 		candidate := &table[p.id-1]
 		if (p != from || candidate.boot == p.boot) && n.supersedesStored(p.id, candidate) {
-			n.adoptIncarnation(p, *candidate)
+			n.adoptIncarnation(p, e)
+		} else if *candidate == n.incarnations[p.id-1] && (p == from || n.peerDiskNumbers[p.id-1] == 0) {
+			n.peerDiskNumbers[p.id-1] = e.diskNumbers[p.id-1]
 		}
 	}
 	return true
 }
 
-func (n *Node) adoptIncarnation(p *peer, adopted incarnation) {
-	n.incarnations[p.id-1] = adopted
+// adoptIncarnation takes that of p from the table of e.
+func (n *Node) adoptIncarnation(p *peer, e *envelope) {
+	n.incarnations[p.id-1], n.peerDiskNumbers[p.id-1] = e.incarnations[p.id-1], e.diskNumbers[p.id-1]
 	n.incarnationsVersion++
 	n.storeIncarnations()
 	if n.isSuperseded(p.id, p.boot) {

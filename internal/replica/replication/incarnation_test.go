@@ -228,8 +228,8 @@ func TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine(t *testing.T) {
 	}
 
 	undialing = peers[:2]
-	c.waitUntil("the replacement stops", 5*time.Second, func() bool {
-		return errors.Is(replacement.failure, errSuperseded)
+	c.waitUntil("the replacement needs a new boot", 5*time.Second, func() bool {
+		return errors.Is(replacement.failure, ErrOutdatedBoot)
 	})
 	c.waitForConvergence(peers...)
 }

@@ -99,6 +99,7 @@ type envelope struct {
 	// sender answers a challenge of the receiver.
 	incarnationsVersion uint64
 	incarnations        *incarnationTable
+	diskNumbers         diskNumberTable
 }
 
 func (e *envelope) Transcode(c *wire.Codec) {
@@ -121,6 +122,11 @@ func (e *envelope) Transcode(c *wire.Codec) {
 	wire.Uint(c, &e.incarnationsVersion)
 	if kind == kindAnnouncement {
 		wire.Optional(c, &e.incarnations)
+	}
+	if e.incarnations != nil {
+		for index := range e.diskNumbers {
+			e.diskNumbers[index].Transcode(c)
+		}
 	}
 }
 

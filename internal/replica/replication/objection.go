@@ -12,8 +12,8 @@ import (
 )
 
 // Before a process supersedes the earlier boots of its replica, it sends a claim, which the peers relay to every
-// process with its key. One whose disk has rejoined later signs an objection, and the claimant exits. The signature
-// covers the claimant's boot, so only a live process can stop it. See journal/machine-generations.md.
+// process with its key. One whose disk outranks the claimant's signs an objection, and the claimant exits. The
+// signature covers the claimant's boot, so only a live process can stop it. See journal/machine-generations.md.
 
 // objectionTimeoutTicks exceeds the time in which a live process dials a peer that has started, and answers a claim.
 const objectionTimeoutTicks = 15
@@ -22,8 +22,8 @@ var (
 	rejoinNumberKey = []byte{'j'}
 	// ErrReplaced results from an objection. A process that was restarted after it would take over at the next outage
 	// of the one that has objected.
-	ErrReplaced = errors.New("another process with this replica's key is running, and its disk has rejoined " +
-		"more recently: disable the service here, or stop that process to move the replica here")
+	ErrReplaced = errors.New("another process with this replica's key is running, and its disk is more " +
+		"recent: disable the service here, or stop that process and empty this data directory to move the replica here")
 )
 
 // rejoinNumber is the number of the last incarnation that started to catch up on a disk, or zero.
@@ -47,6 +47,7 @@ type bootClaim struct {
 	replica      ReplicaID
 	boot         nonce
 	rejoinNumber rejoinNumber
+	diskNumber   diskNumber
 	// objection is zero until another process of replica has signed the fields above.
 	objection signature.Signature
 }
@@ -57,16 +58,18 @@ func (m *bootClaim) Transcode(c *wire.Codec) {
 	wire.Uint(c, &m.replica)
 	c.Fixed(m.boot[:])
 	m.rejoinNumber.Transcode(c)
+	m.diskNumber.Transcode(c)
 	c.Fixed(m.objection[:])
 }
 
 func (n *Node) computeObjectionDigest(m *bootClaim) protocol.Digest {
 	return protocol.ComputeDigest("boot-objection", n.config.GenesisDigest[:], []byte{byte(m.replica)}, m.boot[:],
-		binary.BigEndian.AppendUint64(nil, uint64(m.rejoinNumber)))
+		binary.BigEndian.AppendUint64(nil, uint64(m.rejoinNumber)), binary.BigEndian.AppendUint64(nil, uint64(m.diskNumber)))
 }
 
 // recordRejoin stores the number of the local boot as the disk's rejoinNumber.
 func (n *Node) recordRejoin() {
+	n.recordDiskNumber()
 	n.rejoinNumber = rejoinNumber(n.incarnations[n.config.ID-1].number)
 	encoded := wire.Encode(&n.rejoinNumber)
 	n.log.queue.addMutation(func(writer kv.Writer) { writer.Set(rejoinNumberKey, encoded) })
@@ -95,7 +98,7 @@ func (n *Node) tickClaim() {
 		return
 	}
 	for _, p := range n.peers {
-		n.sendClaim(p, &bootClaim{replica: n.config.ID, boot: n.boot, rejoinNumber: n.rejoinNumber})
+		n.sendClaim(p, &bootClaim{replica: n.config.ID, boot: n.boot, rejoinNumber: n.rejoinNumber, diskNumber: n.diskNumber})
 	}
 }
 
@@ -105,11 +108,11 @@ func (n *Node) handleClaim(from *peer, m *bootClaim) {
 		n.sendClaim(from, m)
 	case m.replica != n.config.ID:
 	case m.objection == signature.Signature{}:
-		if m.boot != n.boot && m.rejoinNumber < n.rejoinNumber {
+		if m.boot != n.boot && n.outranksClaim(m) {
 			m.objection = n.config.SigningKey.Sign(n.computeObjectionDigest(m))
 			n.sendClaim(from, m)
 		}
-	case !n.answersChallenges && m.boot == n.boot && m.rejoinNumber == n.rejoinNumber &&
+	case !n.answersChallenges && m.boot == n.boot && m.rejoinNumber == n.rejoinNumber && m.diskNumber == n.diskNumber &&
 		signature.Verify(n.config.SigningKey.GetPublicKey(), n.computeObjectionDigest(m), m.objection):
 		n.stopOnError(ErrReplaced)
 	}

@@ -164,7 +164,7 @@ func (n *Node) confirmSender(p *peer, e *envelope, m *announcement) bool {
 	if !known && m.echo == p.challenge && hasTable {
 		n.confirmBoot(p, e.senderBoot)
 		if isLater {
-			n.adoptIncarnation(p, e.incarnations[p.id-1])
+			n.adoptIncarnation(p, e)
 		}
 	}
 	if !known || !addressed {

@@ -12,8 +12,9 @@ const supersessionTicks = 3 * announcementTicks
 var (
 	errSuperseded = errors.New("the replicas know a later boot with this replica's key: a second process has " +
 		"superseded this one, or else its disk is old; run exactly one")
-	// ErrOutdatedBoot tells the caller to start a new Node on the same storage. No other process has rejoined.
-	ErrOutdatedBoot = errors.New("its disk lacked an earlier boot, so it needs a new one")
+	// ErrOutdatedBoot tells the caller to start a new Node on the same storage, which may then meet an objection.
+	ErrOutdatedBoot = errors.New("its disk lacked an earlier boot, or a machine that it has replaced has started, so it " +
+		"needs a new boot")
 )
 
 // supersession is the wait that follows a later incarnation. The peers that know that drop the process's messages.
@@ -25,11 +26,18 @@ type supersession struct {
 	expiryTicks [ReplicaCount]uint64
 	// refuters holds the peers that have confirmed another boot.
 	refuters replicaSet
+	// hasLaterDisk is set if a peer reports that the later incarnation has a later disk.
+	hasLaterDisk bool
 }
 
 // recordSupersession takes an announcement with a later incarnation of the local boot's era.
 func (n *Node) recordSupersession(from *peer, e *envelope, m *announcement) {
-	s := &n.supersession
+	s, laterDisk := &n.supersession, e.diskNumbers[n.config.ID-1]
+	if laterDisk != 0 && laterDisk < n.diskNumber {
+		n.stopOnError(ErrOutdatedBoot)
+		return
+	}
+	s.hasLaterDisk = s.hasLaterDisk || laterDisk > n.diskNumber
 	if s.deadlineTick == 0 {
 		s.deadlineTick = n.tickCount + supersessionTicks
 	}
@@ -47,6 +55,7 @@ func (n *Node) recordSupersession(from *peer, e *envelope, m *announcement) {
 }
 
 // tickSupersession ends the boot after the wait. A rejoin needs two peers, so QuorumSize others rule it out.
+// With fewer, a new boot may supersede a process that only the others reach. That one returns if it is a replacement.
 func (n *Node) tickSupersession() {
 	s := &n.supersession
 	if s.deadlineTick == 0 || n.tickCount < s.deadlineTick {
@@ -58,7 +67,7 @@ func (n *Node) tickSupersession() {
 			unchangedCount++
 		}
 	}
-	if unchangedCount >= QuorumSize {
+	if unchangedCount >= QuorumSize || unchangedCount >= minChallengerCount && !s.hasLaterDisk {
 		n.stopOnError(ErrOutdatedBoot)
 	} else {
 		n.stopOnError(errSuperseded)

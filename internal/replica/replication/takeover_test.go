@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // moveReplica crashes the machine of id, and starts one with an empty disk.
@@ -120,18 +118,70 @@ func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsRepl
 	c.waitForConvergence(allReplicas...)
 }
 
+// requireReturnOfReplacement starts the replacement again beside old, which has rejoined meanwhile. The peers reach the
+// replacement, and keep the links that old has dialed. Its process must stop, and stay stopped after a restart.
+func (c *testCluster) requireReturnOfReplacement(old *testReplica) {
+	c.t.Helper()
+	if !old.node.hasStartedCatchUp || old.failure != nil {
+		c.t.Fatalf("the old machine has the error %v, expected it to have rejoined", old.failure)
+	}
+	peers := subtractElements(allReplicas, []ReplicaID{old.id})
+	for _, from := range peers {
+		c.getReplica(from).node.config.Send = func(to ReplicaID, message []byte) { c.sendMessage(from, to, message) }
+	}
+	c.linkOldMachine(old, peers...)
+	c.removePartition()
+	c.crashReplicas(old.id)
+	c.startReplicas(old.id)
+	c.waitForConvergence(allReplicas...)
+	if c.clock.Advance(5 * time.Second); !errors.Is(old.failure, errSuperseded) {
+		c.t.Fatalf("the old machine has the error %v, expected %v", old.failure, errSuperseded)
+	}
+	c.startOldMachine(old)
+	c.requireOldMachineExit(old)
+}
+
+// requireNewBoot requires that the process of id has asked for a restart instead of exiting.
+func (c *testCluster) requireNewBoot(id ReplicaID) {
+	c.t.Helper()
+	if failure := c.getReplica(id).failure; !errors.Is(failure, ErrOutdatedBoot) {
+		c.t.Fatalf("the error is %v, expected %v", failure, ErrOutdatedBoot)
+	}
+}
+
 // The partition outlasts objectionTimeoutTicks.
-func TestPartitionOfReplacementDoesNotAdmitOldMachine(t *testing.T) {
+func TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition(t *testing.T) {
 	c, old := startPeersBesideOldMachine(t, 0, false, true)
 	c.allowsForks = true
 	c.clock.Advance(1400 * time.Millisecond)
 	c.removePartition()
 	c.clock.Advance(5 * time.Second)
-	failure := c.getReplica(old.id).failure
-	if failure != nil && !errors.Is(failure, errSuperseded) {
-		t.Fatalf("the error is %v, expected none or %v", failure, errSuperseded)
+	c.requireNewBoot(old.id)
+}
+
+func TestReplacementReturnsAfterItsOutage(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+		for _, isDown := range []bool{true, false} {
+			t.Run(fmt.Sprint("clock=", clockOffset, ",down=", isDown), func(t *testing.T) {
+				c, ids := startCluster(t, 1, Limits{})
+				old := c.moveReplica(ids[2], clockOffset)
+				c.waitForConvergence(ids...)
+				if c.partitionNetwork(old.id); isDown {
+					c.crashReplicas(old.id)
+				}
+				c.startOldMachine(old)
+				c.dialOldMachine(old, subtractElements(ids, ids[2:3])...)
+				c.clock.Advance(10 * time.Second)
+				c.commitCommands(c.waitForLeader(ids[0], ids[1], ids[3], ids[4]), 3)
+				if !isDown {
+					c.removePartition()
+					c.clock.Advance(time.Second)
+					c.requireNewBoot(old.id)
+				}
+				c.requireReturnOfReplacement(old)
+			})
+		}
 	}
-	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error { return failure })
 }
 
 // Only the replacement holds the last command, because two of the three disks that stored it are rolled back. The
@@ -241,9 +291,11 @@ func TestReplicaMovesBackWithEmptyOrOldDisk(t *testing.T) {
 			c.startReplicas(old.id)
 			c.waitForConvergence(ids...)
 
-			c.startOldMachine(replacement)
-			c.dialOldMachine(replacement, ids[:2]...)
-			c.requireOldMachineExit(replacement)
+			if name == "empty" { // Beside an old disk, see TestReplacementReturnsAfterItsOutage.
+				c.startOldMachine(replacement)
+				c.dialOldMachine(replacement, ids[:2]...)
+				c.requireOldMachineExit(replacement)
+			}
 		})
 	}
 }
@@ -258,7 +310,7 @@ func TestDiskOfEarlierEraRejoinsOnSameMachine(t *testing.T) {
 }
 
 // No peer has links to both processes, so the old machine cannot tell that it is not the only one.
-func TestTwoPeersDoNotAdmitOldMachineWithoutRelay(t *testing.T) {
+func TestReplacementReturnsAfterTwoPeersHaveAdmittedOldMachine(t *testing.T) {
 	c, ids := startCluster(t, 1, Limits{})
 	id, peers := ids[2], subtractElements(ids, ids[2:3])
 	old, replacement := c.restartReplacedMachine(id)
@@ -277,17 +329,13 @@ func TestTwoPeersDoNotAdmitOldMachineWithoutRelay(t *testing.T) {
 		return true
 	})
 	c.clock.Advance(5 * time.Second)
-	if receivedCount == 0 || replacement.failure != nil && !errors.Is(replacement.failure, errSuperseded) {
-		t.Fatalf("after %d messages to the old machine, the replacement has the error %v", receivedCount, replacement.failure)
+	if receivedCount == 0 {
+		t.Fatal("the old machine has received no message")
 	}
-	knownissue.Bug{Name: "two-peers-admit-replaced-machine"}.ExpectFailure(t, func() error {
-		if replacement.failure != nil && old.node.GetStatus().Running {
-			return fmt.Errorf("the old machine runs, and its replacement has stopped: %w", replacement.failure)
-		}
-		return nil
-	})
+	c.requireNewBoot(id)
 	c.commitCommands(c.waitForLeader(peers...), 3)
 	c.waitForConvergence(peers...)
+	c.requireReturnOfReplacement(old)
 }
 
 func TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement(t *testing.T) {
@@ -310,7 +358,11 @@ func TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement(t *testing.T) {
 				c.requireOldMachineExit(old)
 
 				c.crashReplicas(old.id)
-				c.replicas[old.id-1], old = &testReplica{id: old.id, disk: old.disk.clone()}, c.getReplica(old.id)
+				disk := old.disk.clone()
+				if diskName != "copied" { // An earlier disk would yield to the other machine.
+					disk = newEmptyDisk()
+				}
+				c.replicas[old.id-1], old = &testReplica{id: old.id, disk: disk}, c.getReplica(old.id)
 				c.startReplicas(old.id)
 			}
 			c.waitForConvergence(ids...)
@@ -325,20 +377,22 @@ func TestPeerCannotForgeOrReplayObjection(t *testing.T) {
 	c.crashReplicas(id)
 	c.startReplicas(id)
 	r := c.getReplica(id)
-	sendObjection := func(signer ReplicaID, boot nonce, number rejoinNumber) {
-		claim := &bootClaim{replica: id, boot: boot, rejoinNumber: number}
+	disk := r.node.diskNumber
+	sendObjection := func(signer ReplicaID, boot nonce, number rejoinNumber, disk diskNumber) {
+		claim := &bootClaim{replica: id, boot: boot, rejoinNumber: number, diskNumber: disk}
 		claim.objection = testKeys[signer-1].Sign(r.node.computeObjectionDigest(claim))
 		r.node.HandleMessage(liar, (&envelope{body: claim}).encode())
-		claim.boot, claim.rejoinNumber = r.node.boot, r.node.rejoinNumber
+		claim.boot, claim.rejoinNumber, claim.diskNumber = r.node.boot, r.node.rejoinNumber, r.node.diskNumber
 		r.node.HandleMessage(liar, (&envelope{body: claim}).encode())
 	}
-	sendObjection(liar, r.node.boot, r.node.rejoinNumber)
-	sendObjection(id, earlierBoot, r.node.rejoinNumber)
-	sendObjection(id, r.node.boot, 0)
+	sendObjection(liar, r.node.boot, r.node.rejoinNumber, disk)
+	sendObjection(id, earlierBoot, r.node.rejoinNumber, disk)
+	sendObjection(id, r.node.boot, 0, disk)
+	sendObjection(id, r.node.boot, r.node.rejoinNumber, 0)
 	if r.failure != nil {
 		t.Fatalf("an invalid objection caused the error %v", r.failure)
 	}
-	sendObjection(id, r.node.boot, r.node.rejoinNumber)
+	sendObjection(id, r.node.boot, r.node.rejoinNumber, disk)
 	if !errors.Is(r.failure, ErrReplaced) {
 		t.Fatalf("a valid objection caused the error %v, expected %v", r.failure, ErrReplaced)
 	}

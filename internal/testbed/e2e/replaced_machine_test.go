@@ -84,8 +84,27 @@ func TestReplacedMachineCannotDropKeyOfItsReplacement(t *testing.T) {
 	requireNoError(t, c.RestartNodes(peers))
 	requireNoError(t, c.WaitUntilReady(ctx, peers))
 	requireServiceResumes(t, ctx, c, key)
-	if err := <-oldExit; err == nil || !strings.Contains(err.Error(), "its disk has rejoined more recently") ||
+	if err := <-oldExit; err == nil || !strings.Contains(err.Error(), "its disk is more recent") ||
 		!strings.Contains(err.Error(), "exit status 6") {
 		t.Fatalf("the old process exited with %v, expected status 6 and the notice of its replacement", err)
+	}
+
+	// The old machine starts while its replacement is down, and yields when that returns.
+	requireNoError(t, c.KillNodes(replacement))
+	go func() {
+		_, err := runProgram(oldContext, programs.Keyforge, "referee", "run", "--config", old.Config)
+		oldExit <- err
+	}()
+	l.waitUntil(func() error {
+		metrics, err := localcluster.ScrapeMetrics(old.TelemetryAddress)
+		if err == nil && metrics["keyforge_raft_term"] == 0 {
+			return fmt.Errorf("the old process of %s has not rejoined", old.Name)
+		}
+		return err
+	})
+	requireNoError(t, c.RestartNodes(replacement))
+	requireNoError(t, c.WaitUntilReady(ctx, replacement))
+	if err := <-oldExit; err == nil || !strings.Contains(err.Error(), "second process") {
+		t.Fatalf("the old process exited with %v, expected it to be superseded", err)
 	}
 }
