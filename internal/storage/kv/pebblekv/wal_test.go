@@ -181,7 +181,26 @@ type crashImage struct {
 	syncedRowCount uint32
 	// buffersTables adds tableBufferFS.
 	buffersTables bool
+	// skipsChecksumSync adds unsyncedChecksumFS.
+	skipsChecksumSync bool
 }
+
+// unsyncedChecksumFS never syncs the WAL's checksum, like a replica of release 0.5.0.
+type unsyncedChecksumFS struct{ vfs.FS }
+
+func (f unsyncedChecksumFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err == nil && f.PathBase(name) == walChecksumFileName {
+		return unsyncedFile{file}, nil
+	}
+	return file, err
+}
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) SyncData() error { return nil }
 
 // splitReuseFS avoids MemFS.ReuseForWrite, which takes a read lock twice and so can deadlock with CrashClone.
 type splitReuseFS struct{ vfs.FS }
@@ -217,11 +236,14 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 			count := syncedRowCount.Load()
 			images = append(images, crashImage{image.disk.CrashClone(
 				vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * crashRandom.IntN(3), RNG: crashRandom}), count,
-				image.buffersTables})
+				image.buffersTables, image.skipsChecksumSync})
 		}
 		return nil
 	}))
 	settings := buildQuietSettings(walChecksumFS{splitReuseFS{crashingDisk}})
+	if image.skipsChecksumSync {
+		settings.FS = walChecksumFS{unsyncedChecksumFS{splitReuseFS{crashingDisk}}}
+	}
 	if settings.MemTableSize = 64 << 10; image.buffersTables {
 		settings.FS = tableBufferFS{settings.FS}
 	}
@@ -244,9 +266,16 @@ func collectCrashImages(t *testing.T, image crashImage, rowCount uint32, random 
 	return images
 }
 
-func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) {
+func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) { openCrashImages(t, false) }
+
+func TestStoreWithUnsyncedChecksumOpensAfterACrashAtAnyOperation(t *testing.T) {
+	openCrashImages(t, true)
+}
+
+func openCrashImages(t *testing.T, skipsChecksumSync bool) {
 	random := rand.New(rand.NewPCG(1, 2))
-	images := collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem()}, 40, random)
+	images := collectCrashImages(t, crashImage{disk: vfs.NewCrashableMem(), skipsChecksumSync: skipsChecksumSync}, 40,
+		random)
 	if !slices.ContainsFunc(images, func(image crashImage) bool {
 		logs, err := wal.Scan(wal.Dir{FS: image.disk, Dirname: "/"})
 		return err == nil && len(logs) > 1
@@ -255,7 +284,8 @@ func TestStoreOpensAfterACrashAtAnyOperation(t *testing.T) {
 	}
 	// Each image is opened, and so is a random one of the crashes during that recovery, up to three deep.
 	for _, image := range images {
-		for range 4 {
+		for depth := range 4 {
+			image.skipsChecksumSync = skipsChecksumSync && depth%2 == 1 // An upgrade and a rollback.
 			nested := collectCrashImages(t, image, random.Uint32N(4), random)
 			image = nested[random.IntN(len(nested))]
 		}
