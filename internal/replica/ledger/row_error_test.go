@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func storeInvalidRow(t *testing.T, store kv.Store, table byte, index uint64) {
@@ -65,20 +64,58 @@ func TestRowErrorInTheAuditBackfillFailsOnlyListings(t *testing.T) {
 	}
 }
 
-func TestRowErrorInARecentSessionStopsNoReplica(t *testing.T) {
-	f := newFixture(5, 3, 2)
-	storeInvalidRow(t, f.Store, 'x', f.commitOpen("vault").OpenIndex)
+// commitUntilSummary commits records until one of them has written a summary.
+func (f fixture) commitUntilSummary(t *testing.T) {
+	t.Helper()
 	availabilities := []record.Availability{record.AvailabilityOffline, record.AvailabilityOnline}
-	knownissue.Bug{Name: "shared-row-error-stops-quorum"}.ExpectFailure(t, func() error {
-		for index := range 1024 {
-			transition := record.Transition{Availability: availabilities[index%2]}
-			switch err := f.applyBody(t, &record.SetAvailability{Transitions: []record.Transition{transition}}); {
-			case errors.Is(err, ledger.ErrRow) && !errors.Is(err, state.ErrUnchanged):
-				return err
-			case err != nil:
+	for index := range 1024 {
+		transition := record.Transition{Availability: availabilities[index%2]}
+		if err := f.applyBody(t, &record.SetAvailability{Transitions: []record.Transition{transition}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// A restart loses the session's references, so neither replica may decide a retirement.
+func TestRowErrorInARecentSessionStopsNoReplica(t *testing.T) {
+	f := newFixture(3, 3, 2)
+	storeInvalidRow(t, f.Store, 'x', f.commitOpen("vault").OpenIndex)
+	f.CommitBody(f.newRegistration(0, 2))
+	for _, step := range []func(){func() {}, func() { f.commitUntilSummary(t) }} {
+		step()
+		for range 2 {
+			err := f.applyBody(t, &record.RetireEpoch{EpochID: record.EpochID{Operator: 0, Epoch: 1}})
+			if !errors.Is(err, state.ErrUnchanged) || !errors.Is(err, ledger.ErrRow) {
+				t.Fatalf("the retirement of a member's epoch returned %v, expected a row error and no change", err)
+			}
+			if err := f.Reload(); err != nil {
 				t.Fatal(err)
 			}
 		}
-		return nil
-	})
+	}
+	f.commitUnsignedKey("other")
+}
+
+func TestRowErrorInAClosedSessionChangesNoKeyCount(t *testing.T) {
+	for _, table := range []byte{'x', 'v'} {
+		f := newFixture(3, 3, 2)
+		f.commitUnsignedKey("vault")
+		f.CommitBody(f.newRegistration(0, 2))
+		reshare := f.commitUnsignedKey("vault")
+		f.commitOpen("other")
+		storeInvalidRow(t, f.Store, table, map[byte]uint64{'x': reshare.OpenIndex, 'v': reshare.CloseIndex}[table])
+		for range 2 {
+			if err := f.Reload(); err != nil {
+				t.Fatal(err)
+			}
+			operator := f.GetView().Registry.Operators[0]
+			if earlier, later := operator.FindEpoch(1), operator.FindEpoch(2); earlier.IsReferenced() ||
+				later.GetKeyCount() != 1 || later.GetSessionCount() != 1 {
+				t.Fatalf("with an invalid row in table %c, the epochs have %d and %d keys, expected 0 and 1", table,
+					earlier.GetKeyCount(), later.GetKeyCount())
+			}
+			f.commitUntilSummary(t)
+		}
+		f.CommitBody(&record.RetireEpoch{EpochID: record.EpochID{Operator: 0, Epoch: 1}})
+	}
 }

@@ -117,6 +117,9 @@ func prepareRetireEpoch(view *View, r *record.RetireEpoch) (mutation, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := view.checkSessionCounts(); err != nil {
+		return nil, err
+	}
 	// The dealers of an open reshare hold the current generation, so the key count covers them.
 	epoch := operator.FindEpoch(r.Epoch)
 	switch {

@@ -38,14 +38,15 @@ func (s *summary) Transcode(c *wire.Codec) {
 }
 
 func (t *transaction) writeSummary() error {
-	sessions, err := t.view.ListOpenSessions()
+	recent, err := t.view.readRecentSessions()
 	if err != nil {
 		return err
 	}
-	next := &summary{size: t.view.Size}
-	for _, session := range sessions {
+	next := &summary{size: t.view.Size, openIndices: recent.unreadableIndices}
+	for _, session := range recent.open {
 		next.openIndices = append(next.openIndices, session.OpenIndex)
 	}
+	slices.Sort(next.openIndices)
 	for _, operator := range t.view.Registry.Operators {
 		for _, epoch := range operator.Epochs {
 			next.keyCounts = append(next.keyCounts, epochKeyCount{record.EpochID{Operator: operator.ID, Epoch: epoch.Keys.Epoch},
@@ -158,16 +159,20 @@ func (v *View) loadReferences() error {
 	for _, count := range v.summary.keyCounts {
 		v.Registry.addReferences([]record.EpochID{count.epoch}, int64(count.keyCount), 0)
 	}
-	sessions, err := v.ListOpenSessions()
+	recent, err := v.readRecentSessions()
 	if err != nil {
 		return err
 	}
-	for _, session := range sessions {
+	for _, session := range recent.open {
 		v.Registry.addReferences(session.Members, 0, 1)
 	}
-	_, err = v.ScanClosedSessions(v.summary.size, summaryInterval, func(closed *ClosedSession) bool {
-		v.Registry.transferKeyReferences(closed)
-		return true
+	return scanSinceSummary(v, table.ClosedSessions, func(closeIndex uint64, closed *ClosedSession, err error) error {
+		if err != nil {
+			closed, err = v.deriveClosedSession(recent, closeIndex, err)
+		}
+		if err == nil {
+			v.Registry.transferKeyReferences(closed)
+		}
+		return err
 	})
-	return err
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/internal/table"
@@ -38,27 +37,6 @@ func (v *View) FindSession(id protocol.SessionID) (*Session, error) {
 		return nil, err
 	}
 	return v.GetSession(openIndex)
-}
-
-// ListOpenSessions returns the open sessions in ledger order. Its cost does not depend on the number of keys.
-func (v *View) ListOpenSessions() (sessions []*Session, err error) {
-	collectOpen := func(session *Session) bool {
-		if v.hideLaterClose(session).State == SessionOpen {
-			sessions = append(sessions, session)
-		}
-		return true
-	}
-	for _, openIndex := range v.summary.openIndices {
-		session := new(Session)
-		if err := v.Rows.ReadRow(table.Sessions.NewIndexKey(openIndex), session); err == nil {
-			collectOpen(session)
-		} else if !errors.Is(v.newAbsentSessionError(openIndex), table.ErrPruned) { // By an entry beyond the view.
-			return nil, err
-		}
-	}
-	err = table.ScanRows(v.Rows, table.Sessions.NewIndexKey(v.summary.size), table.Sessions.NewIndexKey(v.Size),
-		collectOpen)
-	return sessions, err
 }
 
 // GetDescriptor expands a session with its members' keys and, for a reshare, the previous generation.

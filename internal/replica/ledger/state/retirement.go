@@ -40,6 +40,9 @@ func prepareDrainedRetirement(view *View, r *record.CompleteRetirement) (mutatio
 	if err != nil {
 		return nil, err
 	}
+	if err := view.checkSessionCounts(); err != nil {
+		return nil, err
+	}
 	operator := view.Registry.Operators[r.Operator]
 	if keyCount, sessionCount := operator.countReferences(exemptKeys); keyCount > 0 || sessionCount > 0 {
 		return nil, newRejection(ErrEpochInUse, "%d keys and %d open sessions name operator %s", keyCount, sessionCount,

@@ -101,8 +101,9 @@ func (o *observer) listRefusedSessions() (openIndices []uint64) {
 	}
 	sessions, err := o.GetView().ListOpenSessions()
 	if err != nil {
-		o.ReportFailure(err)
-		return nil
+		if o.ReportFailure(err); len(sessions) == 0 {
+			return nil
+		}
 	}
 	o.refusedRanges = slices.DeleteFunc(o.refusedRanges, func(refused refusedRange) bool {
 		hasOpenSession := false

@@ -88,7 +88,26 @@ func TestSharedRowErrorInAScanStopsNoReplica(t *testing.T) {
 	requireRowProblem(c)
 }
 
-// A restore derives every row from the entries, so it also repairs a row that stops all replicas.
+func TestInvalidRowOfAnOpenSessionStopsNoRestartedReplica(t *testing.T) {
+	c := StartCluster(t, Options{})
+	isolateOperators(c, len(c.Operators))
+	c.StartCreate(c.Leader, "invalid")
+	c.Loop.Advance(100 * time.Millisecond)
+	sessions := protocoltest.Require(c.Leader.GetView().ListOpenSessions())
+	c.RequireEqual("the number of open sessions", len(sessions), 1)
+	for _, storage := range c.storages {
+		batch := storage.State.NewBatch()
+		batch.Set(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, 'x'}, sessions[0].OpenIndex), []byte{0xff})
+		c.RequireSuccess(batch.Commit(kv.Sync))
+	}
+	c.Intercept = nil
+	c.RestartAllReplicas()
+	c.WaitForLeader()
+	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "valid"), 10*time.Second))
+	requireRowProblem(c)
+}
+
+// A restore derives every row from the entries, so it also repairs rows that keep all replicas from starting.
 func TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow(t *testing.T) {
 	c := StartCluster(t, Options{})
 	c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), time.Second))
@@ -98,6 +117,7 @@ func TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow(t *testing.T) {
 	for index := range 2 {
 		batch := disks[index].State.NewBatch()
 		batch.Set(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, 'x'}, key.Session.OpenIndex), []byte{0xff})
+		batch.Set(binary.BigEndian.AppendUint64([]byte{ledger.KeyPrefix, 'v'}, key.Session.CloseIndex), []byte{0xff})
 		c.RequireSuccess(batch.Commit(kv.Sync))
 		if err := state.NewMachine(c.Genesis).LoadState(disks[index].State); !errors.Is(err, ledger.ErrRow) {
 			t.Fatalf("loading the disk returns %v, expected %v", err, ledger.ErrRow)

@@ -103,7 +103,6 @@ func (m *manager) resumeSessions(event machine.TermStarted) {
 	sessions, err := view.ListOpenSessions()
 	if err != nil {
 		m.ReportFailure(err)
-		return
 	}
 	for _, session := range sessions {
 		m.startSession(session, true)
