@@ -2,7 +2,7 @@
 
 The code calls these generations *eras* (`replication/era.go`), because a generation is otherwise that of a key.
 
-> **Superseded in part** by [one-running-version](one-running-version.md): the rules for older builds.
+> **Superseded in part** by [one-running-version](one-running-version.md): the rules for older builds. A [later disk](bugs/old-machine-displaces-its-replacement.md) now outranks a later rejoin.
 
 ## Problem
 

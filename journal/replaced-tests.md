@@ -882,10 +882,23 @@ Two gaps remain. Neither was reproduced:
 
 Models that had not written the changes read the tests that the fixes changed. They found these weaker than the fixed behavior allows, and they are not restored yet:
 
-- The test of crash images with an unsynced WAL checksum was deleted with that option, although a disk of 0.5.0 can have one.
-- `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which still exits.
+- `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which [still exits](bugs/old-machine-displaces-its-replacement.md#what-remains).
 - `TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` sends no pinned size, and so misses the action that a pinned operator also receives.
 - The API's tests of approvers run at the latest version only.
 - The ported scripts for the witness set exercise the pause of losses, and not the filling of the set.
 
 Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes of the upgrade and the key file changed.
+
+### Restarts and replaced machines
+
+`TestStoreWithUnsyncedChecksumOpensAfterACrashAtAnyOperation` is restored, and now alternates between the two releases' syncs. These changes have no second reviewer yet:
+
+| test | change |
+|---|---|
+| `TestFourReplicasServeAfterAllFiveHaveStopped` | No longer an expected failure. It has a stand-in for the witnesses, and also covers three replicas |
+| `TestPartitionOfReplacementDoesNotAdmitOldMachine`, `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` | They expected that the old machine is never admitted, which [no rule can ensure](machine-generations.md#what-no-rule-can-prevent). With the same steps, `TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition` and `TestReplacementReturnsAfterTwoPeersHaveAdmittedOldMachine` require a new boot of the replacement, and the second that it displaces the old machine |
+| `TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine` | Its last step expects a new boot of the replacement instead of its exit |
+| `TestReplicaMovesBackWithEmptyOrOldDisk`, `TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement` | They required that an old disk keeps its returning replacement out, which was [the bug](bugs/old-machine-displaces-its-replacement.md). Only an emptied or copied disk does so now |
+| `TestProcessThatOnlyTwoPeersStillAddressExits` | Now `…StartsAgain`. `TestReplacedProcessThatTwoPeersStillAddressExits` keeps the exit beside a replacement |
+| `TestPeerCannotForgeOrReplayObjection` | Also forges the disk number |
+| `TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow` | It damages both rows of the session, because the disk now loads with one |

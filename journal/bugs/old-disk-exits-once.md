@@ -26,7 +26,7 @@ Safety never depended on the exit: each peer that knows the later incarnation dr
 | Retry after an incarnation of a later generation too | The peers of a lost machine address its boot as well |
 | Two peers suffice | The other two can have admitted a replacement, and be cut off |
 
-So the process still exits if only two peers address it, and its message names both causes. That is a limit in the manual.
+So the process still exits if only two peers address it, and its message names both causes. That was a limit in the manual, [until a replacement could return](old-machine-displaces-its-replacement.md).
 
 ## Test
 

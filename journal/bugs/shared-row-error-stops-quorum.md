@@ -37,8 +37,16 @@ A failing record delays later ones by a round trip and a sync, or by 2 s if a ru
 
 If only three or four replicas share the error while the others are cut off, those apply the record, diverge and withdraw. Before, the three stopped instead.
 
-## Still open
+## Rows of recent sessions
 
-Every 1,024th record, and each release of a key, writes a summary of the open and recent sessions. An invalid row of one of those still stops the replicas. Skipping that record would refuse all later ones. Without the summary, a start would count the keys of each epoch wrongly, and a start needs the same rows anyway. `TestRowErrorInARecentSessionStopsNoReplica` is expected to fail.
+Every 1,024th record, and each release of a key, writes a summary of the open and recent sessions, and a start reads the same rows. An invalid one still stopped every replica, and skipping that record would have refused all later ones.
+
+Both now continue without the row:
+
+- If the readable sessions match the ledger's count of open ones, the row is that of a closed session, and changes nothing.
+- Otherwise the summary keeps its index. A replica that starts cannot count that session's members, and would retire an epoch that a running one keeps. So the two rules that read those counts first read the rows, and fail on all replicas alike. Storing the members in the summary would miss the sessions after it.
+- A start derives an invalid row of the closed sessions' table from the session's own row. It fails only if both are invalid.
+
+`TestRowErrorInARecentSessionStopsNoReplica`, `TestRowErrorInAClosedSessionChangesNoKeyCount` and `TestInvalidRowOfAnOpenSessionStopsNoRestartedReplica` fail without that. While a session is open, the retirement of an epoch or an operator now reads up to 1,024 rows more. With an invalid row of an open session, that vault and all retirements wait for a recovery.
 
 Nothing is lost. A restore from the stopped replicas' own disks at first failed on the same row, because it loaded the whole state. It now loads only the log, the witness sets and the recoveries: `TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow`.
