@@ -172,8 +172,8 @@ class SigningLoad:
         keys = [approver.public_key_hex for approver in random.sample(tenant.approvers, 4)]
         return Policy(random.choice([1, 2]), frozenset(keys[:3]), frozenset(keys[3:] if random.random() < 0.5 else []))
 
-    def build_replacement(self, tenant: Tenant, signer: Signer) -> tuple[Json, Json]:
-        """Return the body of ReplaceSpendingKey for a new key, and the request as the history stores it."""
+    def build_replacement(self, tenant: Tenant, signer: Signer, call: Call) -> tuple[Json, Json]:
+        """Return the body of ReplaceSpendingKey after the status in call, and the request as the history stores it."""
         sequence, spending_key = int(time.time() * 1000), tenant.create_signer().public_key
         root = compute_digest(
             "credential-root",
@@ -188,7 +188,6 @@ class SigningLoad:
             "spending_key": encode_base64(spending_key),
             "signature": signer.sign_digest(digest),
         }
-        call = tenant.read_credentials()
         if call.credentials and call.details.get("binding_branch"):
             predecessor = compute_digest(
                 "credential-link",
@@ -217,10 +216,10 @@ class SigningLoad:
             )
         elif choice < 0.4:
             self.enroll_key(tenant, tenant.create_signer())
-        else:
+        elif (call := tenant.read_credentials()).credentials:
             identity = random.choice([tenant.identity, *tenant.revoked_identities[-1:]])
             body, request = self.build_replacement(
-                tenant, tenant.recovery_key if choice < 0.8 else tenant.links[-1].signer
+                tenant, tenant.recovery_key if choice < 0.8 else tenant.links[-1].signer, call
             )
             self.client.retry_call(
                 lambda: self.client.call_api(identity, "replace", "ReplaceSpendingKey", body, request)
