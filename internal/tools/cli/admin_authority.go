@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -18,27 +19,36 @@ import (
 )
 
 // probeReplicas lets the client learn the authority changes of a majority of replicas, and returns the status of the
-// longest ledger. It returns nil if no replica responds, since a signing key may be kept offline.
-func (c *adminInvocation) probeReplicas(ctx context.Context) (latest *keyforgev1.GetStatusResponse) {
+// longest ledger. It returns nil if no replica responds, since a signing key may be kept offline. It fails only
+// if the command of the profile's key has failed, because that key signs next, and a wrong PIN must not be repeated.
+func (c *adminInvocation) probeReplicas(ctx context.Context) (latest *keyforgev1.GetStatusResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, replicaProbeTimeout))
 	defer cancel()
-	responses := make(chan *keyforgev1.GetStatusResponse, c.client.GetEndpointCount())
+	type probeResult struct {
+		status *keyforgev1.GetStatusResponse
+		err    error
+	}
+	responses := make(chan probeResult, c.client.GetEndpointCount())
 	for endpoint := range cap(responses) {
 		go func() {
-			status, _ := c.client.GetReplicaStatus(ctx, endpoint) // The other replicas may suffice.
-			responses <- status
+			status, err := c.client.GetReplicaStatus(ctx, endpoint)
+			responses <- probeResult{status, err}
 		}()
 	}
 	missingCount := protocol.RefereeCount/2 + 1
 	for pendingCount := cap(responses); pendingCount > 0 && missingCount > 0; pendingCount-- {
-		if status := <-responses; status != nil {
+		response := <-responses
+		if errors.Is(response.err, identity.ErrCertificateCommand) {
+			return nil, response.err
+		}
+		if status := response.status; status != nil { // Otherwise the other replicas may suffice.
 			missingCount--
 			if status.GetLedgerSize() >= latest.GetLedgerSize() {
 				latest = status
 			}
 		}
 	}
-	return latest
+	return latest, nil
 }
 
 // getAuthority returns the latest authority that the client knows.

@@ -73,7 +73,11 @@ func newChangeCommand(cmd *cobra.Command, findRepeated authorityFinder, build ch
 	outputPath := cmd.Flags().String("output", "",
 		"write a proposal to the new `FILE` for other administrators to approve, and submit nothing")
 	return newAdminSubcommand(cmd, func(ctx context.Context, call *adminInvocation) error {
-		call.status, call.writesProposal = call.probeReplicas(ctx), *outputPath != ""
+		status, err := call.probeReplicas(ctx)
+		if err != nil {
+			return err
+		}
+		call.status, call.writesProposal = status, *outputPath != ""
 		return call.runUnlessRepeated(ctx, findRepeated, func() error { return call.signChanges(ctx, build, *outputPath) })
 	})
 }
@@ -193,7 +197,9 @@ func newApproveProposalCommand() *cobra.Command {
 	return newProposalCommand("approve", "Add the profile's signatures to a proposal file; works offline",
 		func(ctx context.Context, call *adminInvocation, proposal *administration.Proposal) error {
 			if getRecoveryInstruction(proposal) == "" { // Otherwise no replica serves, and the operators may know less.
-				call.probeReplicas(ctx) // The responses carry the authority changes.
+				if _, err := call.probeReplicas(ctx); err != nil { // The responses carry the authority changes.
+					return err
+				}
 				if proposal.IsStale(call.getAuthority()) {
 					return errors.New("the administrators have changed since this proposal was written; write a new one")
 				}
