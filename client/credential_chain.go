@@ -303,7 +303,19 @@ const certifiedReadTimeout = 2 * time.Second
 // readLinkToExtend is readSpendingKey that also succeeds during an outage of the witnesses, so that a replacement is
 // in effect before signing resumes. A link that extends an outdated one undoes no later link.
 func (c *Client) readLinkToExtend(ctx context.Context) (*SpendingKeyStatus, error) {
-	certifiedContext, cancel := context.WithTimeout(ctx, certifiedReadTimeout)
+	status, err := c.readLinkDuringOutage(ctx)
+	if err != nil && getContextError(ctx) != nil {
+		return status, fmt.Errorf("%w; this attempt has submitted no link, so repeat it now", err)
+	}
+	return status, err
+}
+
+func (c *Client) readLinkDuringOutage(ctx context.Context) (*SpendingKeyStatus, error) {
+	timeout := certifiedReadTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // The rest is for the other read and the submission.
+		timeout = min(timeout, time.Until(deadline)/3)
+	}
+	certifiedContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if status, err := c.readSpendingKey(certifiedContext); err == nil || getContextError(certifiedContext) == nil ||
 		getContextError(ctx) != nil {

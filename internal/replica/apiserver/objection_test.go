@@ -227,6 +227,27 @@ func TestObjectionThatAnotherRequestFollowsIsAConflict(t *testing.T) {
 	})
 }
 
+func TestReplacementWithAShortTimeoutIsSubmittedDuringAnOutageOrSaysSo(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.LatestVersion)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		s.leaseRefusal.Store(&refusal.Error{Reason: refusal.NoQuorum, Message: "no lease"})
+		replaceKey := func(keyName string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return selectError(s.connectClient(t, "alice", s.endpoints[0]).ReplaceSpendingKey(ctx, derivePublicKey(keyName),
+				ledgertest.GetRecoveryKey("alice")))
+		}
+		requireError(t, replaceKey("next"), client.ErrUnavailable, "no lease")
+		s.requireActiveKey(t, "next")
+		for _, replica := range s.replicas {
+			replica.isIsolated.Store(true)
+		}
+		requireError(t, replaceKey("last"), context.DeadlineExceeded, "has submitted no link")
+		s.requireActiveKey(t, "next")
+	})
+}
+
 func TestSpendingKeyIsReplacedDuringAnOutageOfTheWitnesses(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		s.selectVersionNow(protocol.LatestVersion)

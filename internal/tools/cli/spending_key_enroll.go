@@ -58,12 +58,13 @@ const replacementReadTimeout = 3 * time.Second
 
 var errReadOutage = errors.New("the referee serves no reads")
 
-// readStatusOrOutage returns errReadOutage after replacementReadTimeout, if keys has a recovery key.
+// readStatusOrOutage returns errReadOutage after replacementReadTimeout or a quarter of --timeout, if keys has a
+// recovery key.
 func (c *clientInvocation) readStatusOrOutage(ctx context.Context, keys tenantKeys) (*client.SpendingKeyStatus, error) {
 	if keys.recovery == nil {
 		return c.client.GetSpendingKey(ctx)
 	}
-	limited, cancel := context.WithTimeout(ctx, replacementReadTimeout)
+	limited, cancel := context.WithTimeout(ctx, min(replacementReadTimeout, c.timeout/4))
 	defer cancel()
 	status, err := c.client.GetSpendingKey(limited)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
