@@ -155,7 +155,7 @@ func verifyAttestations(
 	}
 	claims := make([]validity.AttestationClaim, len(response.GetAttestations()))
 	for index, attestation := range response.GetAttestations() {
-		claims[index].Admission = attestation.GetAdmission()
+		claims[index].Admission, claims[index].IsRetiring = attestation.GetAdmission(), attestation.GetIsRetiring()
 		copy(claims[index].Signature[:], attestation.GetSignature())
 	}
 	genesis := authority.Genesis

@@ -884,7 +884,6 @@ Models that had not written the changes read the tests that the fixes changed. T
 
 - `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which [still exits](bugs/old-machine-displaces-its-replacement.md#what-remains).
 - `TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` sends no pinned size, and so misses the action that a pinned operator also receives.
-- The API's tests of approvers run at the latest version only.
 - The ported scripts for the witness set exercise the pause of losses, and not the filling of the set.
 
 Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes of the upgrade and the key file changed.

@@ -1281,7 +1281,9 @@ type LinkAttestation struct {
 	// Canonical encoding of the operator's admission. Empty for an operator of the genesis.
 	Admission []byte `protobuf:"bytes,1,opt,name=admission,proto3" json:"admission,omitempty"`
 	// Of the attestation digest in docs/signing-protocol.md. Empty if the operator did not answer within 2 s.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The operator still holds shares, so it counts even if a record in removals also names it.
+	IsRetiring    bool `protobuf:"varint,3,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,11 +1332,18 @@ func (x *LinkAttestation) GetSignature() []byte {
 	return nil
 }
 
+func (x *LinkAttestation) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
+	}
+	return false
+}
+
 type AttestLinkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The siblings from the nonce to the root that the operators have signed.
 	NonceProof [][]byte `protobuf:"bytes,1,rep,name=nonce_proof,json=nonceProof,proto3" json:"nonce_proof,omitempty"`
-	// One for each operator of the genesis, in its order, and then one for each other active operator.
+	// One for each operator of the genesis, in its order, and then one for each other active or retiring operator.
 	Attestations []*LinkAttestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// Canonical encodings of the records that have retired or ejected operators of the genesis.
 	Removals      [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
@@ -1599,10 +1608,12 @@ const file_keyforge_v1_spending_proto_rawDesc = "" +
 	"\fledger_index\x18\x01 \x01(\x04R\vledgerIndex\x12+\n" +
 	"\x11precedes_recovery\x18\x02 \x01(\bR\x10precedesRecovery\")\n" +
 	"\x11AttestLinkRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"M\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\"n\n" +
 	"\x0fLinkAttestation\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\fR\tadmission\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x93\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vis_retiring\x18\x03 \x01(\bR\n" +
+	"isRetiring\"\x93\x01\n" +
 	"\x12AttestLinkResponse\x12\x1f\n" +
 	"\vnonce_proof\x18\x01 \x03(\fR\n" +
 	"nonceProof\x12@\n" +

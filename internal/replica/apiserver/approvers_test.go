@@ -29,9 +29,20 @@ func derivePublicKey(name string) crypto.PublicKey {
 var twoApprovers = client.ApprovalPolicy{Quorum: 2,
 	Approvers: []crypto.PublicKey{derivePublicKey("first approver"), derivePublicKey("second approver")}}
 
+// runWithEachApproverVersion calls run in a subtest for each protocol version that has approvers.
+func runWithEachApproverVersion(t *testing.T, run func(*testing.T, *virtualService)) {
+	for version := protocol.Version6; version <= protocol.LatestVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			runVirtualService(t, func(t *testing.T, s *virtualService) {
+				s.fixture.CommitAction(&record.SetProtocolVersion{Version: version})
+				run(t, s)
+			})
+		})
+	}
+}
+
 func TestOfflineMachineIsShownThePolicyOfEachLink(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		var shown string
 		recoveryKey := ledgertest.GetRecoveryKey("alice")
 		offline := &client.OfflineSigner{PublicKey: recoveryKey.Public(),
@@ -59,8 +70,7 @@ func TestOfflineMachineIsShownThePolicyOfEachLink(t *testing.T) {
 }
 
 func TestNoSpendingKeyGetsAStricterPolicyThanAnEarlierLinkGaveIt(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		c, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		protocoltest.Require(c.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
 			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
@@ -100,8 +110,7 @@ func TestNoSpendingKeyGetsAStricterPolicyThanAnEarlierLinkGaveIt(t *testing.T) {
 }
 
 func TestReplacementDoesNotCopyThePolicyOfAnEarlierLink(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		c, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		spendingKey := derivePublicKey("spending")
 		protocoltest.Require(c.EnrollApprovers(t.Context(), spendingKey, client.ApprovalPolicy{}, recoveryKey))
@@ -133,7 +142,7 @@ func (s observedSigner) Sign(random io.Reader, digest []byte, options crypto.Sig
 // copyLedger returns a view of the records so far. An earlier view of s.fixture would show later rows.
 func (s *virtualService) copyLedger() *ledger.View {
 	copied := newService().fixture
-	copied.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	copied.CommitAction(&record.SetProtocolVersion{Version: s.fixture.GetView().ProtocolVersion})
 	for index, view := copied.GetView().Size, s.fixture.GetView(); index < view.Size; index++ {
 		copied.CommitCommand(state.NewCommand(time.Now(), protocoltest.Require(view.GetRecord(index)).Body))
 	}
@@ -154,8 +163,7 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 		"a concurrent enrollment":  {earlierPolicy: &oneApprover, isConcurrent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runVirtualService(t, func(t *testing.T, s *virtualService) {
-				s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+			runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 				other, host := s.connectClient(t, "alice", s.endpoints...), s.connectClient(t, "alice", s.endpoints...)
 				ctx, recoveryKey := t.Context(), ledgertest.GetRecoveryKey("alice")
 				protocoltest.Require(host.EnrollCredentials(ctx, client.Enrollment{RecoveryKey: recoveryKey.Public(),
@@ -202,8 +210,7 @@ func TestReplacementNeverOutranksApproversThatTheReplicasHide(t *testing.T) {
 
 // The ledger lacks the link with the approvers throughout, as after a last resort or under five lying replicas.
 func TestReplacementFailsWhileOnlyTheOperatorsKnowTheApprovers(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		host, recoveryKey := s.connectClient(t, "alice", s.endpoints...), ledgertest.GetRecoveryKey("alice")
 		protocoltest.Require(host.EnrollCredentials(t.Context(), client.Enrollment{RecoveryKey: recoveryKey.Public(),
 			SpendingKey: client.NewPrivateKey(protocoltest.NewKey("first").GetSigner())}))
@@ -221,8 +228,7 @@ func TestReplacementFailsWhileOnlyTheOperatorsKnowTheApprovers(t *testing.T) {
 }
 
 func TestHostThatConfirmsAnEnrollmentRemembersItsApprovers(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		recoveryKey, spendingKey := ledgertest.GetRecoveryKey("alice"), protocoltest.NewKey("spending").GetSigner()
 		status := protocoltest.Require(s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(),
 			spendingKey.Public(), twoApprovers, recoveryKey))
@@ -236,8 +242,7 @@ func TestHostThatConfirmsAnEnrollmentRemembersItsApprovers(t *testing.T) {
 }
 
 func TestApproversOfATenantWithAVaultWaitForItsRecoveryKey(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		s.issueTenantKey("alice", "vault")
 		size := s.fixture.GetView().Size
 		_, err := s.connectClient(t, "alice", s.endpoints...).EnrollApprovers(t.Context(), derivePublicKey("spending"),

@@ -53,14 +53,15 @@ func (s *server) iterateAttestations(view *ledger.View, result linkattestation.R
 			}
 			part := &keyforgev1.AttestLinkResponse{Attestations: []*keyforgev1.LinkAttestation{attestation}}
 			var err error
-			switch isActive := operator.Status == state.StatusActive; {
-			case isInGenesis && !isActive:
+			attestation.IsRetiring = operator.Status == state.StatusRetiring
+			switch {
+			case isInGenesis && operator.IsRemoved():
 				var removal []byte
 				removal, err = s.retirements.findRemoval(view, operator)
 				if digest := record.ComputeEntryDigest(removal); removal != nil && !isListed[digest] {
 					part.Removals, isListed[digest] = [][]byte{removal}, true
 				}
-			case !isInGenesis && !isActive:
+			case operator.IsRemoved():
 				continue
 			case !isInGenesis:
 				attestation.Admission = wire.Encode(&operator.Admission)

@@ -14,7 +14,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
@@ -45,7 +44,7 @@ func (b fixtureBackend) AttestLink(
 		Signatures: make(map[signature.PublicKey]signature.Signature)}
 	var pool []signature.PublicKey
 	for _, operator := range view.Registry.Operators[len(view.Genesis.Operators):] {
-		if operator.Status == state.StatusActive {
+		if !operator.IsRemoved() {
 			pool = append(pool, operator.SigningKey)
 		}
 	}
@@ -87,8 +86,7 @@ func requireUnattested(t *testing.T, err error, expectedNames ...string) {
 }
 
 func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, "late", "late")}
 		s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
 		names := []string{s.fixture.Genesis.Operators[0].Name, "late"}
@@ -112,8 +110,7 @@ func TestEnrollmentIsIncompleteUntilAllButOneOperatorAttestItsLink(t *testing.T)
 
 // A program that follows the documentation of c5569bf2 expects no error while operators are offline.
 func TestReplacementWithoutApproversNeedsOnlyAThresholdOfAttestations(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		for _, name := range []string{"late-1", "late-2"} {
 			admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, name, name)}
 			s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
@@ -160,8 +157,7 @@ func TestReplacementWithoutAttestationsFailsInAClusterOfAnEarlierRelease(t *test
 
 func TestOneReplicaThatReturnsAttestationsCompletesAnEnrollment(t *testing.T) {
 	for honestIndex := range protocol.RefereeCount {
-		runVirtualService(t, func(t *testing.T, s *virtualService) {
-			s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 			s.changeAttestation.Store(new(func(a *attestation) {
 				if a.replicaIndex != honestIndex {
 					attestLinkZero(a)
@@ -173,8 +169,7 @@ func TestOneReplicaThatReturnsAttestationsCompletesAnEnrollment(t *testing.T) {
 }
 
 func TestRetiredAndEjectedOperatorsNeedNotAttestALink(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		session := s.fixture.OpenSession("vault", group.Ed25519)
 		var names []string
 		for _, member := range session.Members[:3] {
@@ -189,10 +184,25 @@ func TestRetiredAndEjectedOperatorsNeedNotAttestALink(t *testing.T) {
 	})
 }
 
+func TestRetiringOperatorsMustAttestALink(t *testing.T) {
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
+		names := []string{s.fixture.Genesis.Operators[0].Name, s.fixture.Genesis.Operators[1].Name, "late"}
+		admit := &record.Admit{Admission: ledgertest.NewAdmission(s.fixture.Genesis, "late", "late")}
+		s.fixture.CommitBody(admit.ProveTicket(s.fixture.Genesis.ClusterID, s.fixture.VRFKey))
+		s.invalidateAttestations(attestLinkZero, names...)
+		s.fixture.CommitAction(&record.RetireOperators{Operators: names})
+		requireUnattested(t, s.enrollTwoApprovers(t), names...)
+		// The record that proves this retirement also names the two others.
+		s.fixture.CommitBody(&record.CompleteRetirement{Operator: 0})
+		requireUnattested(t, s.enrollTwoApprovers(t), names[1:]...)
+		s.fixture.CommitBody(&record.CompleteRetirement{Operator: 1})
+		requireSuccess(t, s.enrollTwoApprovers(t))
+	})
+}
+
 // A caller that follows the documentation of c5569bf2 signs such a link.
 func TestAPIRefusesALinkThatDropsTheApproversWithoutAPolicyEpoch(t *testing.T) {
-	runVirtualService(t, func(t *testing.T, s *virtualService) {
-		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	runWithEachApproverVersion(t, func(t *testing.T, s *virtualService) {
 		requireSuccess(t, s.enrollTwoApprovers(t))
 		time.Sleep(time.Second)
 		link := ledgertest.NewLink(s.fixture.GetView(), "alice", deriveSigner("next")).Chain.Latest

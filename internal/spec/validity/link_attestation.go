@@ -15,6 +15,8 @@ type AttestationClaim struct {
 	// Admission is encoded, and is ignored for an operator of the genesis.
 	Admission []byte
 	Signature signature.Signature
+	// IsRetiring keeps the operator in the pool, although a joint retirement may name it.
+	IsRetiring bool
 }
 
 // AttestationTally divides the pool by whether an operator has signed an attestation digest.
@@ -37,13 +39,15 @@ func TallyAttestations(
 	claims []AttestationClaim, removals [][]byte,
 ) AttestationTally {
 	genesis := authority.Genesis
-	// Both maps are indexed by signing keys, so no operator counts twice.
+	// The maps are indexed by signing keys, so no operator counts twice.
 	names := make(map[signature.PublicKey]string)
 	signatures := make(map[signature.PublicKey]signature.Signature)
+	isRetiring := make(map[signature.PublicKey]bool)
 	for index, admission := range genesis.Operators {
 		names[admission.SigningKey] = admission.Name
 		if index < len(claims) {
-			signatures[admission.SigningKey] = claims[index].Signature
+			signatures[admission.SigningKey], isRetiring[admission.SigningKey] = claims[index].Signature,
+				claims[index].IsRetiring
 		}
 	}
 	var admittedKeys []signature.PublicKey
@@ -55,6 +59,7 @@ func TallyAttestations(
 		}
 		key := admission.SigningKey
 		names[key], signatures[key], admittedKeys = admission.Name, claim.Signature, append(admittedKeys, key)
+		isRetiring[key] = claim.IsRetiring
 	}
 	digest := computeDigest(protocol.ComputePoolDigest(admittedKeys))
 	for _, encoded := range removals {
@@ -64,7 +69,7 @@ func TallyAttestations(
 		}
 		retired, culprit := VerifyRemoval(authority, removal.Body)
 		maps.DeleteFunc(names, func(key signature.PublicKey, name string) bool {
-			return key == culprit || slices.Contains(retired, name)
+			return key == culprit || slices.Contains(retired, name) && !isRetiring[key]
 		})
 	}
 	var tally AttestationTally

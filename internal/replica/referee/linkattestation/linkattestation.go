@@ -36,7 +36,8 @@ type Result struct {
 	NonceProof []protocol.Digest
 	// Signatures is indexed by the operators' signing keys. The receiver must not modify it.
 	Signatures map[signature.PublicKey]signature.Signature
-	// Operators is the registry at the start of the round, whose active admissions the signatures bind.
+	// Operators is the registry at the start of the round, whose active and retiring admissions the
+	// signatures bind.
 	Operators []*state.Operator
 }
 
@@ -124,7 +125,7 @@ func (c *collector) prepareQuery(tenant string, r *round) error {
 	r.operators = c.GetView().GetRegistry().Operators
 	var pool []signature.PublicKey
 	for _, operator := range r.operators[len(c.Genesis.Operators):] {
-		if operator.Status == state.StatusActive {
+		if !operator.IsRemoved() {
 			pool = append(pool, operator.SigningKey)
 		}
 	}
@@ -152,7 +153,7 @@ func (c *collector) sendQueries(r *round, query *message.LinkQuery) {
 
 func (c *collector) listUnattestedOperators(r *round) (keys []signature.PublicKey) {
 	for _, operator := range r.operators {
-		if _, isAttested := r.signatures[operator.SigningKey]; !isAttested && operator.Status == state.StatusActive {
+		if _, isAttested := r.signatures[operator.SigningKey]; !isAttested && !operator.IsRemoved() {
 			keys = append(keys, operator.SigningKey)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -43,7 +42,7 @@ func (f *fixture) startAttestation(hiddenNames ...string) (waitForVerification f
 		f.WaitUntil("the round has ended", 5*time.Second, func() bool { return result != nil })
 		var claims []validity.AttestationClaim
 		for index, operator := range result.Operators {
-			isListed := operator.Status == state.StatusActive && !slices.Contains(hiddenNames, operator.Name)
+			isListed := !operator.IsRemoved() && !slices.Contains(hiddenNames, operator.Name)
 			if isListed || index < len(f.Genesis.Operators) {
 				claims = append(claims, validity.AttestationClaim{Admission: wire.Encode(&operator.Admission),
 					Signature: result.Signatures[operator.SigningKey]})
