@@ -2,7 +2,7 @@
 //
 // Delivery is best effort. A link delivers its messages in order and without gaps; when it cannot,
 // it closes, and the handler learns of its replacement through HandleConnect. A message to a peer
-// without a link is dropped.
+// without a link is dropped, and so is the repetition of a request that is still in transit.
 //
 // One goroutine per link reads, decodes and calls the handler. Send only encodes into the link's
 // queue, which a second goroutine writes with one system call per batch.

@@ -48,6 +48,7 @@ type link struct {
 	inFlightSize  int       // size of the batch that the writer has taken
 	hasSent       bool      // since the last tick
 	lastWriteTime time.Time // when the writer last took a batch
+	transit       transitTable
 
 	getMinRoundTrip func() time.Duration
 	needsLossProbes bool
@@ -108,7 +109,7 @@ func (l *link) readMessages() error {
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
-		if len(body) == 0 {
+		if len(body) == 0 || l.handleControlFrame(body) {
 			continue
 		}
 		m, err := message.Decode(body)

@@ -12,6 +12,7 @@ type metrics struct {
 	sentBatches, unsentMessages         prometheus.Counter
 	receivedMessages, receivedBytes     prometheus.Counter
 	malformedMessages, throttledSeconds prometheus.Counter
+	droppedRepetitions                  prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -32,5 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		receivedBytes:     newCounter("received_bytes", "Bytes of TLS records read."),
 		malformedMessages: newCounter("malformed_messages", "Received frames that did not decode."),
 		throttledSeconds:  newCounter("throttled_seconds", "Time for which rate limits delayed reading."),
+
+		droppedRepetitions: newCounter("dropped_repetitions", "Requests not sent because an equal one was in transit."),
 	}
 }

@@ -11,21 +11,34 @@ import (
 // maxFlushSize is the largest part of a batch that is encrypted and written at once.
 const maxFlushSize = 128 << 10
 
-func (l *link) enqueueMessage(m message.Message) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+// checkQueueLimit closes a link whose queue is full, and reports whether the link is open. It requires l.mutex.
+func (l *link) checkQueueLimit() (isOpen bool) {
 	if l.queue != nil && len(*l.queue) >= l.limits.MaxQueueSize {
 		l.abortLink(fmt.Errorf("the peer reads too slowly: the send queue reached its limit of %d bytes",
 			l.limits.MaxQueueSize))
 	}
-	if l.ctx.Err() != nil {
+	return l.ctx.Err() == nil
+}
+
+func (l *link) enqueueMessage(m message.Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.checkQueueLimit() {
 		l.endpoint.metrics.unsentMessages.Inc()
 		return
+	}
+	start := 0
+	if l.queue != nil {
+		start = len(*l.queue)
 	}
 	appendMessage := func(destination []byte) []byte { return message.AppendGrowing(destination, m, growBuffer) }
 	if err := l.enqueueFrame(appendMessage); err != nil {
 		l.endpoint.metrics.unsentMessages.Inc()
 		l.endpoint.logWarning("dropped an outgoing message", "peer", l.peer.key, "type", fmt.Sprintf("%T", m), "error", err)
+		return
+	}
+	if isRepeatedByTimer(m) && !l.trackRequest(start) {
+		l.endpoint.metrics.droppedRepetitions.Inc()
 		return
 	}
 	l.hasSent = true
@@ -34,8 +47,11 @@ func (l *link) enqueueMessage(m message.Message) {
 }
 
 // enqueueEmptyFrame requires l.mutex.
-func (l *link) enqueueEmptyFrame() {
-	_ = l.enqueueFrame(func(destination []byte) []byte { return destination }) // an empty frame fits any limit
+func (l *link) enqueueEmptyFrame() { l.enqueueControlFrame("") }
+
+// enqueueControlFrame requires l.mutex. A peer whose limit is below the size of body can receive no message either.
+func (l *link) enqueueControlFrame(body string) {
+	_ = l.enqueueFrame(func(destination []byte) []byte { return append(destination, body...) })
 }
 
 // enqueueFrame requires l.mutex.
