@@ -28,6 +28,8 @@ type Coordinator struct {
 	config CoordinatorConfig
 	runs   *simplelru.LRU[message.RunID, schemeRun]
 	ecdsa  *ecdsaCoordinator
+	// latestROASTRuns holds each request's latest Schnorr run, unless that has finished.
+	latestROASTRuns map[roastRequestID]*roastRun
 }
 
 // schemeRun is a coordinator's part in the protocol of one run.
@@ -46,7 +48,7 @@ func NewCoordinator(config CoordinatorConfig) *Coordinator {
 	c := &Coordinator{config: config, accuser: newAccuser(config.Genesis, config.Loop, config.Sender, config.Logger)}
 	// NewLRU fails only for a size below 1.
 	c.runs, _ = simplelru.NewLRU(maxRunCount, func(_ message.RunID, r schemeRun) { r.stopRun() })
-	c.ecdsa = newECDSACoordinator(c)
+	c.ecdsa, c.latestROASTRuns = newECDSACoordinator(c), make(map[roastRequestID]*roastRun)
 	return c
 }
 
@@ -70,7 +72,7 @@ func (c *Coordinator) HandleMessage(from signature.PublicKey, received message.M
 }
 
 func (c *Coordinator) handleAssignment(leader signature.PublicKey, assignment *message.SigningAssignment) {
-	startRun := c.startROASTRun
+	startRun := c.assignROASTRun
 	if len(assignment.Committee) > 0 {
 		startRun = c.ecdsa.startRun
 	}

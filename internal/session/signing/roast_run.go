@@ -51,6 +51,7 @@ type roastRun struct {
 
 	expiryTimer, graceTimer, spareTimer eventloop.Timer
 	hasAttempt, isGraceOver, isFinished bool
+	roastRepetition
 }
 
 type roastAttempt struct {
@@ -70,6 +71,7 @@ func (c *Coordinator) startROASTRun(leader signature.PublicKey, assignment *mess
 	}
 	r.scheduleExpiry(runTimeout)
 	c.runs.Add(r.Request.RunID, r)
+	c.latestROASTRuns[newROASTRequestID(leader, assignment)] = r
 	present := listPresentHolders(r.Holders)
 	r.spares = present & r.Spares
 	if r.spares != 0 {
@@ -102,6 +104,8 @@ func (r *roastRun) handleMessage(holder protocol.Index, received message.RunMess
 		r.handleNonce(holder, received.Nonce)
 	case *message.PartialResponse:
 		r.handlePartial(holder, received)
+	case *message.SigningReceipt:
+		r.handleReceipt(holder, received)
 	}
 }
 
@@ -111,6 +115,9 @@ func (r *roastRun) scheduleExpiry(timeout time.Duration) {
 
 func (r *roastRun) stopRun() {
 	r.isFinished = true
+	if id := newROASTRequestID(r.leader, r.SigningAssignment); r.latestROASTRuns[id] == r {
+		delete(r.latestROASTRuns, id)
+	}
 	r.expiryTimer.Stop()
 	eventloop.StopTimer(r.graceTimer)
 	eventloop.StopTimer(r.spareTimer)
@@ -175,6 +182,7 @@ func (r *roastRun) startAttempt() {
 		eventloop.StopTimer(r.spareTimer)
 		r.spareTimer = r.config.Loop.Schedule(spareDelay, r.endGracePeriod)
 	}
+	r.recordRequests()
 	r.hasAttempt, r.ready = true, r.ready&^request.Attempt.Signers
 	for index := range request.Attempt.Signers.All() {
 		r.pendingAttempts[index] = started
@@ -300,5 +308,9 @@ func (r *roastRun) finishRun(session *frost.Session, partials [][]byte) {
 			return
 		}
 		r.config.Sender.Send(r.leader, &message.SigningResult{RunID: r.Request.RunID, Signature: [64]byte(aggregate)})
+		if r.deferred != nil { // The leader may have forgotten the run's own assignment.
+			r.config.Sender.Send(r.leader,
+				&message.SigningResult{RunID: r.deferred.Request.RunID, Signature: [64]byte(aggregate)})
+		}
 	})
 }

@@ -180,6 +180,8 @@ func (s *Signer) HandleMessage(from signature.PublicKey, received message.Messag
 		if err := s.continueRun(from, received); err != nil {
 			s.logIgnoredMessage(from, err)
 		}
+	case *message.SigningQuery:
+		s.config.Sender.Send(from, &message.SigningReceipt{SigningQuery: *received})
 	case *message.SetupExchange:
 		s.exchanger.handleExchange(from, received)
 	case message.SignerAccusation:

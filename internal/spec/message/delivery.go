@@ -40,7 +40,25 @@ func (m *DisputeQuery) Transcode(c *wire.Codec) {
 // DisputeReceipt responds to a DisputeQuery, whether or not the operator knows the session.
 type DisputeReceipt struct{ DisputeQuery }
 
-// ResendGuard is a sender's state for one segment or session and one peer. It allows one resend per query, and none
+// SigningQuery (from a coordinator) asks a holder for a SigningReceipt.
+type SigningQuery struct {
+	RunID RunID
+	Mark  DeliveryMark
+}
+
+// Transcode implements wire.Value.
+func (m *SigningQuery) Transcode(c *wire.Codec) {
+	c.Fixed(m.RunID[:])
+	wire.Uint(c, &m.Mark)
+}
+
+// SigningReceipt responds to a SigningQuery, whether or not the holder knows the run.
+type SigningReceipt struct{ SigningQuery }
+
+// GetRunID implements RunMessage.
+func (m *SigningReceipt) GetRunID() RunID { return m.RunID }
+
+// ResendGuard is a sender's state for one segment, session or run. It allows one resend per query, and none
 // while a copy is in transit. The zero value has sent nothing.
 type ResendGuard struct {
 	mark      DeliveryMark

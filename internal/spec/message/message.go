@@ -142,6 +142,8 @@ var prototypes = map[byte]Message{
 	206: (*SetupExchange)(nil),
 	207: (*ECDSAProgress)(nil),
 	208: (*ECDSASetupRequest)(nil),
+	199: (*SigningQuery)(nil),
+	209: (*SigningReceipt)(nil),
 
 	164: (*ClosingReport)(nil),
 	165: (*ClosedKeyQuery)(nil),

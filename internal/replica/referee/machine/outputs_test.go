@@ -57,6 +57,7 @@ var messageClasses = map[string]string{
 		BackupNotice Pong LinkAttestation LinkPage LinkPageRequest HostNotice BuildNotice
 		JustificationSubmission LateHeader LeaderQuery LedgerSizeRequest LinkReport LoadReport NonceRequest
 		NonceResponse PartialRequest PartialResponse PieceChunk PossessionProof
+		SigningQuery SigningReceipt
 		RetainedRecordRequest SegmentAcknowledgement SegmentReceipt SessionQuery ShareConfirmation SignedConfirmation
 		SignedAcknowledgement SigningEvidenceSubmission SigningResult StatementQuery DealingAuditResponse`,
 }
