@@ -16,11 +16,48 @@ A link keeps the order, and loses nothing while it is open. So a timeout sends a
 | The witness declines copies while another follower's bytes arrive | Not built. A compromised follower could then slow its witnesses to any rate above the floor |
 | Query and receipt (kept) | Below |
 
+The link layer does the same for requests that a timer repeats byte for byte (`transport/repetition.go`). A query frame follows each, and an equal request is dropped until its receipt arrives. Those callers needed no change. It does not serve pieces, session updates and Schnorr runs: their repetitions differ from the first copy, and a receipt for each of them would add a packet to every step of the main job.
+
 A receipt says nothing about another node's link, so a hedge needs a second rule: **compare with a transfer that the suspect cannot slow.**
 
 - A follower sends another's piece after twice the time of its own deliveries.
 - The leader adds an ECDSA coordinator after twice the last duration of the fastest one. Reports of progress were rejected, because a compromised coordinator could then hold every signature for minutes. The price is that a leader's first slow signature still uses both.
+- The leader gives every session of 8 s another runner only while no second replica is slow too.
 - An ECDSA round continues while eleven signers make progress, of which one is honest.
+
+## Every timer between nodes
+
+| sender | what it repeats, or gives up | after | what keeps it from adding to the queue |
+|---|---|---|---|
+| Follower | A witness's piece | 100 ms to 1 s | Receipt; overdue rule for another follower's |
+| Follower, idle | All other pieces of a small segment | 10 ms | Overdue rule; omitted on slow deliveries |
+| Leader | A segment's proposal | 250 ms | Nothing: about 300 bytes, at most 64 pending |
+| Leader | An assignment of entries, as a proposal | 0.6 to 2.4 s | Follows the measured duration. Beyond the cap, followers send the pieces again, once |
+| Worker | Relayed pieces | Never | |
+| Runner | Requests and dealings | 0.6 to 5 s | Receipt |
+| Runner | Bodies to a member that is late with its acknowledgement | Grace period | Once per member, relative to the others' answers. The complaint window needs them |
+| Runner | The session, by an abort | 4 to 60 s per round | Follows the measured delay. **A first burst has none** |
+| Runner | The dealings, to another verifier | 150 ms to 20 s | Follows the lower quartile, and doubles. **A first burst has none** |
+| Leader | A session, to another runner | 150 ms without a report; 1.2 to 8 s | Few at once; beyond 8 s only if no other replica is slow |
+| Leader | A reshare's request for approvals | 500 ms | Link layer |
+| Leader | A runner's approval | 0.6 to 5 s | Small, doubles |
+| Replica | Unused dealings, to a member | 1 s to 1 minute | Link layer; one request per member |
+| Replica, worker | Unused dealings, to two other replicas or to its own | 2 s | Once, within a budget |
+| Replica | Head requests | 500 ms | Link layer |
+| Replica | Checkpoint signatures, queries for share receipts, probes for heartbeats, link attestations, possession challenges | 100 to 500 ms | Nothing: small, and one per peer or request |
+| Replica | Raft's appends, and a rejoin's copies | Raft's probe | [Partial frames stop the timers](bugs/rejoin-livelock-on-slow-link.md) |
+| Restoring replica | Requests for headers and pieces | 2 s | Link layer. The response to the first can be repeated once, since it follows its receipt |
+| Relay of pads, dealer | The oldest request; orders, to all replicas | 1 s; 2 to 20 s | One request per recipient, within a window |
+| Operator | Outcomes, retained records and audits, from another replica | 0.5 to 3 s | [Partial frames extend it, and batches shrink](bugs/operator-catch-up-stalls-on-slow-link.md) |
+| Operator | Lookups, statement queries, late headers | 250 ms to 1 s | Link layer |
+| Operator, coordinator | Evidence | 0.25 to 8 s | Doubles, at most 16 at once. It is never dropped, because a complaint window depends on it |
+| Operator | Setup offers and replies | 0.5 to 5 s | Link layer |
+| Leader | A Schnorr assignment | 150 ms to 20 s | Follows the lower quartile. At the same coordinator, receipts |
+| Leader | An ECDSA assignment | 3 s or more | Joins the run. Another coordinator only after twice the fastest duration |
+| Coordinator | ECDSA join requests | 1 s | Link layer |
+| Coordinator | An ECDSA round | 10 s; twice the eleventh answer | Progress of eleven signers, for up to 2 minutes |
+| Link | Itself, by closing | 3 to 5 s | Any byte counts |
+| Client | A request, to another replica | 250 ms | [Only if that answers a probe first](hedging.md) |
 
 ## What failed
 

@@ -2,6 +2,8 @@
 package sessions
 
 import (
+	"time"
+
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
@@ -28,6 +30,8 @@ type manager struct {
 	// runDurations samples the runners' times to a result, and hedgedCount counts the sessions with isHedged.
 	runDurations scheduler.Window
 	hedgedCount  int
+	// slowReportExpiries is indexed by replica, and explained with slowReportLifetime.
+	slowReportExpiries [protocol.RefereeCount]time.Duration
 	// wasRefusing is whether checkAdmission failed at the last tick.
 	wasRefusing bool
 	statistics  map[protocol.OperatorID]*operatorStatistics

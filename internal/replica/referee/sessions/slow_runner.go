@@ -17,7 +17,10 @@ const (
 	minHedgeCount = 4
 	hedgeDivisor  = 16
 	// maxRunnerAge replaces a slow runner whatever the number of hedges. An honest one has usually aborted by then.
-	maxRunnerAge = 8 * time.Second
+	// That does not apply within slowReportLifetime of another replica's report of a session of half that age: one of the
+	// two is honest, so the links or the members are slow.
+	maxRunnerAge       = 8 * time.Second
+	slowReportLifetime = 2 * time.Second
 )
 
 // superviseRunner takes a runner's report of progress. A faulty runner can report that forever, so a slow one is
@@ -26,15 +29,28 @@ const (
 func (m *manager) superviseRunner(s *session, runner *scheduler.Task) {
 	runner.RestartTimeout()
 	age, minAge := runner.GetAge(), minSlowRunnerAge+slowRunnerDistanceCount*m.GetDistance()
+	if age >= max(minAge, maxRunnerAge)/2 {
+		m.slowReportExpiries[runner.Worker] = m.Now() + slowReportLifetime
+	}
 	if !runner.IsAwaited() || age < minAge {
 		return
 	}
 	hasRoom := s.isHedged || m.hedgedCount < minHedgeCount+len(m.sessions)/hedgeDivisor
-	if age >= max(minAge, maxRunnerAge) || hasRoom && age >= slowRunnerFactor*m.runDurations.FindLowerQuartile() {
+	if age >= max(minAge, maxRunnerAge) && !m.isAnotherRunnerSlow(runner.Worker) ||
+		hasRoom && age >= slowRunnerFactor*m.runDurations.FindLowerQuartile() {
 		if !s.isHedged {
 			s.isHedged = true
 			m.hedgedCount++
 		}
 		runner.StartHedge()
 	}
+}
+
+func (m *manager) isAnotherRunnerSlow(replica int) bool {
+	for other, expiry := range m.slowReportExpiries {
+		if other != replica && m.Now() < expiry {
+			return true
+		}
+	}
+	return false
 }

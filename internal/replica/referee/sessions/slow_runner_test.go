@@ -29,9 +29,26 @@ func TestTwoCensoringRunnersCostLessThanThreeSeconds(t *testing.T) {
 
 // Two members are silent, and a third needs 800 ms for each answer.
 func TestSlowMemberCausesFewHedges(t *testing.T) {
-	const keyCount, maxHedgedCount = 16, 5
 	c := startCluster(t)
-	c.Intercept, c.Sent = delayAnswers(c, silent, silent, newUniformDelays(800*time.Millisecond)), nil
+	c.Intercept = delayAnswers(c, silent, silent, newUniformDelays(800*time.Millisecond))
+	requireFewHedges(t, c)
+}
+
+// The sessions of all runners outlast maxRunnerAge.
+func TestSlowLinksBetweenAllReplicasCauseFewHedges(t *testing.T) {
+	c := startCluster(t)
+	c.Intercept = func(m *refereetest.Message) {
+		if refereetest.HasType[*message.KeyVerificationRequest](m) {
+			m.Delay = 9 * time.Second
+		}
+	}
+	requireFewHedges(t, c)
+}
+
+func requireFewHedges(t *testing.T, c *refereetest.Cluster) {
+	t.Helper()
+	const keyCount, maxHedgedCount = 16, 5
+	c.Sent = nil
 	offerLoad(c, keyCount, 0)
 	var ids []string
 	for _, assignment := range refereetest.ListSent[*message.Assignment](c) {
