@@ -16,12 +16,12 @@ Nobody signs link 0, and holders kept each chain apart.
 
 A tenant has one chain. So a holder notes, for each pair of a tenant name and a recovery key, the chain of the last new link, and signs for no other. The note lapses at a last resort, after which a tenant may enroll the same recovery key again.
 
-The host still accepts the false link 0, because it has [nothing to compare it with](limits-of-credentials.md). Operators could refuse to attest a second chain. But they know no root of a link that 0.5.0 has stored, and the leaked key would keep signing while the command fails.
+The host has [nothing to compare link 0 with](limits-of-credentials.md), and at first still reported success. But operators copy every enrollment. Each now notes the first one that is activated for a tenant name and a recovery key, and attests no link of another root. It still stores that link, so the leaked key stops while the command fails. An operator that 0.5.0 has run copies the records once more.
 
 ## Test
 
-`TestReplacementInAFalseChainEndsTheSigningOfTheLeakedKey` in `internal/pool/operator`. `TestKnownIssueHostAcceptsAFalseLinkZero` in `internal/replica/apiserver` is still expected to fail.
+`TestReplacementInAFalseChainEndsTheSigningOfTheLeakedKey` and `TestOnlyTheFirstActivatedEnrollmentIsLinkZero` in `internal/pool/operator`. `TestOperatorsAttestNoLinkOfAChainWithAFalseLinkZero` in `internal/replica/referee/signingservice` fails without the second fix. It replaces an expected failure whose operators attested anything, and which no client could have passed.
 
 ## Cost
 
-One row per tenant, and one read of it per check of a request. Tenants can share a recovery key, so a false chain under another tenant name stops nothing. The offline machine shows that name. The link transfer does not carry the note.
+Three rows per tenant, and one read per check of a request. Replicas that were compromised before an operator copied the enrollment can hide it from that operator. Tenants can share a recovery key, so a false chain under another tenant name stops nothing. The offline machine shows that name. The link transfer does not carry the note.

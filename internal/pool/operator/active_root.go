@@ -27,6 +27,7 @@ func buildActiveRootKey(root *protocol.ChainRoot) string {
 }
 
 func (n *Node) storeActiveRoot(root *protocol.ChainRoot) error {
+	n.writeRow(buildLinkRootKey(root.ComputeDigest(n.options.Genesis.ClusterID)), root)
 	n.writeRow(buildActiveRootKey(root), &activeRoot{root.SpendingKey, n.retention.restartTerm})
 	return n.failure
 }

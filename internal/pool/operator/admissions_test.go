@@ -107,7 +107,7 @@ func TestLaterSelectionHidesNoAdmissionOfVersion4(t *testing.T) {
 	ledger.CommitBody(admit.ProveTicket(f.cluster.Genesis.ClusterID, f.cluster.VRFKey))
 	ledger.CommitAction(&record.SetProtocolVersion{Version: protocol.Version5})
 	p := f.startProcess(kvtest.NewMemory())
-	p.retention.copyRecord(protocoltest.Require(ledger.GetView().GetRecord(ledger.GetView().Size-1)).Body,
+	p.retention.copyRecord(0, protocoltest.Require(ledger.GetView().GetRecord(ledger.GetView().Size-1)).Body,
 		ledger.GetView().Size-1)
 	p.sendRetainedRecords(1, ledger)
 	if !p.retention.hasStoredAdmission(&admit.Admission) {

@@ -68,11 +68,11 @@ func (n *Node) rememberChain(chain *protocol.CredentialChain) {
 }
 
 // attestLink signs the highest stored link of a chain, once no power loss can make the operator forget it. It is
-// silent if the query omits an admitted operator, which the client would then not count.
+// silent if the query omits an admitted operator, which the client would then not count, and for a false link 0.
 func (n *Node) attestLink(replica signature.PublicKey, query *message.LinkQuery) {
 	link, err := n.readLink(query.RootDigest)
 	if err != nil || link.Sequence == 0 || link.Sequence < query.Sequence || !n.isPoolComplete(query) ||
-		!n.enableLinkTimeOrder() {
+		n.hasFalseRoot(query.RootDigest) || !n.enableLinkTimeOrder() {
 		return
 	}
 	digest := link.ComputeAttestationDigest(query.RootDigest, query.NonceRoot, query.PoolDigest)

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (r *retention) loadProgress() error {
 		return err
 	}
 	r.node.link.RequireRecovery(r.restartTerm)
-	return r.loadRemovals()
+	return cmp.Or(r.loadChainHistory(), r.loadRemovals())
 }
 
 func (r *retention) loadPreviousProgress() error {
@@ -113,6 +114,7 @@ func (r *retention) buildBackupNotice() *message.BackupNotice {
 func (r *retention) storeProgress() {
 	batch := r.node.options.Database.NewBatch()
 	batch.Set([]byte(retentionProgressKey), wire.Encode(&r.retentionProgress))
+	batch.Set([]byte(chainHistoryKey), wire.Encode(&r.retentionProgress))
 	r.storeRemovals(batch)
 	if err := batch.Commit(kv.NoSync); err != nil {
 		r.node.stopOnError(fmt.Errorf("write the removed operators: %w", err))
@@ -174,7 +176,7 @@ func (r *retention) storePage(replica int, page *message.RetainedRecords) {
 	}
 	previousBackup := r.backup
 	for index, body := range bodies {
-		r.copyRecord(body, page.Entries[index].Index)
+		r.copyRecord(replica, body, page.Entries[index].Index)
 	}
 	if r.backup != previousBackup {
 		n.sendToReplicas(r.buildBackupNotice())
@@ -213,9 +215,10 @@ func (r *retention) verifyPage(page *message.RetainedRecords) (bodies []record.B
 	return bodies, provenTerm >= r.restartTerm
 }
 
-func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
+func (r *retention) copyRecord(replica int, body record.Body, ledgerIndex uint64) {
 	r.addRemoval(body, ledgerIndex)
 	r.updateAdmissions(body, ledgerIndex)
+	r.node.noteEnrollment(body)
 	switch body := body.(type) {
 	case *record.Backup:
 		if prefix := body.GetRecordedPrefix(); prefix.Size > r.backup.Size {
@@ -223,6 +226,7 @@ func (r *retention) copyRecord(body record.Body, ledgerIndex uint64) {
 		}
 	case *record.ExtendChain:
 		r.node.rememberChain(&body.Chain)
+		r.node.noteRemovedApprovers(replica, &body.Chain)
 	case *record.SignedAction:
 		if selection, isSelection := body.Action.(*record.SetProtocolVersion); isSelection &&
 			selection.Version >= protocol.Version7 {

@@ -87,18 +87,23 @@ func (t *Transaction) PutUnverifiedLink(rootDigest protocol.Digest, link *protoc
 // removes.
 func (t *Transaction) PutLink(rootDigest protocol.Digest, link *protocol.ChainLink) error {
 	previous, err := readLink(t.batch, prefixLink, rootDigest)
-	for _, key := range previous.Policy.ListRemovedKeys(link.Policy) {
-		t.batch.Set(buildRemovedApproverKey(rootDigest, key), []byte{1})
-	}
+	t.PutRemovedApprovers(rootDigest, previous.Policy.ListRemovedKeys(link.Policy))
 	t.batch.Set(buildKey(prefixLink, rootDigest[:]), wire.Encode(link))
 	return err
+}
+
+// PutRemovedApprovers notes that a link of the chain with rootDigest has removed keys from the approvers.
+func (t *Transaction) PutRemovedApprovers(rootDigest protocol.Digest, keys []protocol.SpendingKey) {
+	for _, key := range keys {
+		t.batch.Set(buildRemovedApproverKey(rootDigest, key), []byte{1})
+	}
 }
 
 func buildRemovedApproverKey(rootDigest protocol.Digest, key protocol.SpendingKey) []byte {
 	return buildKey(prefixRemovedApprover, append(rootDigest[:], key...))
 }
 
-// WasApproverRemoved reports whether any PutLink for rootDigest has removed key from the approvers.
+// WasApproverRemoved reports whether PutLink or PutRemovedApprovers has noted the removal of key.
 func (s *Store) WasApproverRemoved(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error) {
 	value, err := readOptional(s.database, buildRemovedApproverKey(rootDigest, key))
 	return value != nil, err

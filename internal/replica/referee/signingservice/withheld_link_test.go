@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/linkattestation"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -146,4 +147,30 @@ func TestConcurrentAttestationRequestsShareOneRound(t *testing.T) {
 	}
 	f.RequireEqual("the query count of the first request's round and the others'",
 		len(refereetest.ListSent[*message.LinkQuery](f.Cluster)), 2*len(f.Operators))
+}
+
+// The replicas name their own spending key in link 0 to a host that has only the recovery key.
+func TestOperatorsAttestNoLinkOfAChainWithAFalseLinkZero(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.Loop.Advance(2 * time.Second)
+	realChain, next := f.getOpening().Chain, protocoltest.NewKey("next").GetSigner()
+	falseChain := realChain
+	falseChain.Root.SpendingKey = ledgertest.EncodeKey(thief)
+	countAttestations := func(chain protocol.CredentialChain) int {
+		opening := f.getOpening()
+		opening.Chain = ledgertest.ExtendChain(f.Genesis.ClusterID, chain, next, f.getRecoveryKey())
+		// Each holder stores the link of a certified request, even if its chain does not open the pin.
+		f.sendOutsideLedger(f.GetKey(f.Leader, "vault"), f.newGrant(protocol.PurposeSign, next, opening))
+		f.Intercept = func(m *refereetest.Message) {
+			if query, isQuery := m.Content.(*message.LinkQuery); isQuery {
+				query.RootDigest = chain.Root.ComputeDigest(f.Genesis.ClusterID)
+			}
+		}
+		f.Sent = nil
+		f.startAttestation()()
+		return len(refereetest.ListSent[*message.LinkAttestation](f.Cluster))
+	}
+	f.submitRecord(ledgertest.NewLink(f.Leader.GetView(), realChain.Root.Tenant, next))
+	f.RequireEqual("the attestation count of the false chain", countAttestations(falseChain), 0)
+	f.RequireEqual("the attestation count of the real chain", countAttestations(realChain), len(f.Operators))
 }
