@@ -18,6 +18,7 @@ from history import RETRYABLE_CODES, Call, Credentials, History, Json, Key, List
 
 CLI_CODES = {0: "ok", 1: "failure", 2: "invalid_argument", 3: "timeout", 4: "not_found", -9: "canceled"}
 DETAIL_FIELDS = (
+    "binding_branch",
     "has_more",
     "next_index",
     "next_cursor",
