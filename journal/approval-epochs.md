@@ -27,5 +27,5 @@ signed link, and the digest covers the recovery key.
 
 ## What remains
 
-The link transfer carries only the highest link. An operator that joins later, or has an empty disk, learns of a removal
-from the replicas alone.
+An operator with an empty disk learns of a removal from the replicas alone. One that joins later did too, until the [link
+transfer carried removals](bugs/later-operators-miss-removed-approvers.md).

@@ -61,7 +61,7 @@ func TestOnlyTheFirstActivatedEnrollmentIsLinkZero(t *testing.T) {
 	p, recoveryKey := f.startProcess(kvtest.NewMemory()), ledgertest.GetRecoveryKey("alice")
 	enrollKey := func(sequence uint64, keyName string, isDelayed bool) {
 		p.noteEnrollment(&record.Enroll{ID: record.EnrollmentID{Tenant: "alice", Sequence: sequence}, IsDelayed: isDelayed,
-			Credential: protocol.SpendingSignature{Key: encodeNamedKey(keyName)},
+			Credential:  protocol.SpendingSignature{Key: encodeNamedKey(keyName)},
 			RecoveryKey: ledgertest.EncodeKey(recoveryKey)})
 	}
 	requireFalseRoot := func(keyName string, expected bool) {

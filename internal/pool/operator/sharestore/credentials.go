@@ -95,18 +95,20 @@ func (t *Transaction) PutLink(rootDigest protocol.Digest, link *protocol.ChainLi
 // PutRemovedApprovers notes that a link of the chain with rootDigest has removed keys from the approvers.
 func (t *Transaction) PutRemovedApprovers(rootDigest protocol.Digest, keys []protocol.SpendingKey) {
 	for _, key := range keys {
-		t.batch.Set(buildRemovedApproverKey(rootDigest, key), []byte{1})
+		t.PutUnverifiedLink(computeRemovalDigest(rootDigest, key), &protocol.ChainLink{Sequence: 1})
 	}
 }
 
-func buildRemovedApproverKey(rootDigest protocol.Digest, key protocol.SpendingKey) []byte {
-	return buildKey(prefixRemovedApprover, append(rootDigest[:], key...))
+// computeRemovalDigest returns the root digest under which a removal is stored as an unverified link. The link transfer
+// therefore passes it to later operators.
+func computeRemovalDigest(rootDigest protocol.Digest, key protocol.SpendingKey) protocol.Digest {
+	return protocol.ComputeDigest("removed-approver", rootDigest[:], key)
 }
 
-// WasApproverRemoved reports whether PutLink or PutRemovedApprovers has noted the removal of key.
+// WasApproverRemoved reports whether this operator or a link transfer has noted the removal of key.
 func (s *Store) WasApproverRemoved(rootDigest protocol.Digest, key protocol.SpendingKey) (bool, error) {
-	value, err := readOptional(s.database, buildRemovedApproverKey(rootDigest, key))
-	return value != nil, err
+	removal, err := s.GetUnverifiedLink(computeRemovalDigest(rootDigest, key))
+	return removal.Sequence > 0, err
 }
 
 // GetPin returns the pin that governs the share in entry: its own, or else that of a later generation, or zero.

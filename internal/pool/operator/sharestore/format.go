@@ -32,8 +32,6 @@ const (
 	prefixLink       = 'l' // Followed by the digest of a protocol.ChainRoot.
 	// prefixUnverifiedLink is followed by the same digest.
 	prefixUnverifiedLink = 'w'
-	// prefixRemovedApprover is followed by the same digest and the approver's key. The value is 1.
-	prefixRemovedApprover = 'f'
 	// prefixDetachedRecovery is followed as prefixUnrecorded is. The value is a protocol.Outcome.
 	prefixDetachedRecovery = 'x'
 )

@@ -1,6 +1,7 @@
 package signingservice_test
 
 import (
+	"crypto"
 	"fmt"
 	"slices"
 	"testing"
@@ -88,6 +89,44 @@ func TestReshareToLaterOperatorsKeepsAnAttestedLink(t *testing.T) {
 	grant.Approvals = f.approveAuthorization(grant.Authorization, 0, firstApprover, secondApprover, policyService)
 	if !f.submitOutsideLedger(f.GetKey(f.Leader, "vault"), grant) {
 		t.Fatal("the later holders refuse the current spending key and its approvers")
+	}
+}
+
+func TestLaterOperatorsLearnOfARemovedApproverFromThePool(t *testing.T) {
+	f := startEnrolledCluster(t, refereetest.Options{})
+	f.statePolicy(firstApprover, secondApprover)
+	f.statePolicy(firstApprover)
+	epoch := f.statePolicy(firstApprover, secondApprover)
+	f.omitRetainedRecords(func(_ signature.PublicKey, body record.Body) bool {
+		_, isLink := body.(*record.ExtendChain)
+		return isLink
+	})
+	for index := range f.Genesis.CommitteeSize {
+		f.AdmitOperator(fmt.Sprint("later-", index))
+	}
+	f.Loop.Advance(5 * time.Second)
+	for _, operator := range f.Genesis.Operators {
+		f.RequireSuccess(f.SubmitAction(&record.Retire{Operator: operator.Name}))
+		f.Loop.Advance(10 * time.Second)
+	}
+	key := f.GetKey(f.Leader, "vault")
+	for _, member := range key.Descriptor.Members {
+		if int(member.Operator) < len(f.Genesis.Operators) {
+			t.Fatalf("operator %d of the genesis holds the key", member.Operator)
+		}
+	}
+	isSigned := func(approver crypto.Signer, policyEpoch uint32) bool {
+		grant := f.newGrant(protocol.PurposeSign, credential, f.getOpening())
+		grant.Approvals = &protocol.SpendingApprovals{Expiry: grant.Authorization.Expiry, PolicyEpoch: policyEpoch}
+		grant.Approvals.Signatures = []protocol.SpendingSignature{*ledgertest.SignDigest(approver,
+			grant.Approvals.ComputeDigest(f.Genesis.ClusterID, grant.Opening.Chain.Root.RecoveryKey, &grant.Authorization))}
+		return f.submitOutsideLedger(key, grant)
+	}
+	if isSigned(secondApprover, 0) {
+		t.Error("the later holders count an approval that may precede its approver's removal")
+	}
+	if !isSigned(secondApprover, epoch) || !isSigned(firstApprover, 0) {
+		t.Error("the later holders refuse a valid approval")
 	}
 }
 
