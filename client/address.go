@@ -77,7 +77,7 @@ func (c *Client) FindKey(ctx context.Context, publicKey []byte) (*Key, error) {
 	if err != nil {
 		return nil, c.checkRefusal(ctx, err)
 	}
-	key, err := c.getKeyFromOneReplica(ctx, status.GetVaultId())
+	key, err := c.GetKey(ctx, status.GetVaultId())
 	if err == nil && !key.hasPublicKey(publicKey) && !key.hasAddressPayload(publicKey) {
 		return nil, newVerificationError("requested public key %x, received vault %q with %s", publicKey, key.VaultID,
 			key.PublicKey)

@@ -32,7 +32,7 @@ func (c *Client) OpenEthereumAccount(
 	if err != nil {
 		return nil, newArgumentError(err)
 	}
-	key, err := c.getKeyFromOneReplica(ctx, vaultID)
+	key, err := c.GetKey(ctx, vaultID)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ type ExtendedKey struct {
 // GetExtendedKey returns the verified key of a secp256k1 vault with its chain code. That derives from the tenant's
 // salt, which comes from the client's TrustedChain, or else from two replicas.
 func (c *Client) GetExtendedKey(ctx context.Context, vaultID string) (*ExtendedKey, error) {
-	key, err := c.getKeyFromOneReplica(ctx, vaultID)
+	key, err := c.GetKey(ctx, vaultID)
 	if err != nil {
 		return nil, err
 	}

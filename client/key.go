@@ -53,7 +53,7 @@ type Key struct {
 	Disputed bool `json:"disputed"`
 	// Pinned reports whether the holders verify the tenant's credential chain themselves, instead of trusting the referee.
 	Pinned bool `json:"pinned"`
-	// State is StateOpen, StateClosing or StateClosed, as one replica reports it. GetVault asks two.
+	// State is StateOpen, StateClosing or StateClosed. Two replicas confirm it in GetKey and ListKeys.
 	State string `json:"state"`
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -11,8 +12,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 )
 
-// keySummaries holds each replica's vault IDs and ledger indices for one page of keys. They are read before the page,
-// so an honest page includes an honest summary even while keys are created. See journal/two-replica-reads.md.
+// keySummaries holds each replica's vault IDs, ledger indices and states for one page of keys. They are read before the
+// page, so an honest page includes an honest summary even while keys are created. See journal/two-replica-reads.md.
 type keySummaries struct {
 	received []*keyforgev1.ListKeysResponse
 	pending  <-chan endpointResponse[keyforgev1.ListKeysResponse]
@@ -65,13 +66,38 @@ func (s *keySummaries) confirmPage(keys []*Key, hasMore bool) error {
 	return nil
 }
 
+// confirmStates gives each key whose state differs in a summary the state on which two replicas agree now.
+func (c *Client) confirmStates(ctx context.Context, keys []*Key, summaries *keySummaries) error {
+	waiters := make(map[*Key]versionWaiter)
+	for _, summary := range summaries.received {
+		for _, listed := range summary.GetKeys() {
+			if index, isFound := findListedKey(keys, listed); isFound && waiters[keys[index]] == nil &&
+				keys[index].State != cmp.Or(listed.GetState(), StateOpen) {
+				waiters[keys[index]] = c.startVersionRead(listed.GetVaultId(), keys[index].LedgerIndex)
+			}
+		}
+	}
+	for key, waitForVersion := range waiters {
+		version, err := waitForVersion(ctx)
+		if err != nil {
+			return err
+		}
+		key.State = cmp.Or(version.state, key.State)
+	}
+	return nil
+}
+
+func findListedKey(keys []*Key, listed *keyforgev1.Key) (index int, isFound bool) {
+	return slices.BinarySearchFunc(keys, listed.GetVaultId(), func(key *Key, vaultID string) int {
+		return strings.Compare(key.VaultID, vaultID)
+	})
+}
+
 // includesSummary reports whether summary covers the page's range of vault IDs, and has no key or later generation in
 // that range which the page lacks.
 func includesSummary(keys []*Key, hasMore bool, summary *keyforgev1.ListKeysResponse) bool {
 	for _, listed := range summary.GetKeys() {
-		index, isFound := slices.BinarySearchFunc(keys, listed.GetVaultId(), func(key *Key, vaultID string) int {
-			return strings.Compare(key.VaultID, vaultID)
-		})
+		index, isFound := findListedKey(keys, listed)
 		switch {
 		case index == len(keys):
 			return hasMore

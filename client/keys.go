@@ -52,32 +52,34 @@ func (c *Client) CreateKey(ctx context.Context, vaultID string, options CreateOp
 }
 
 // GetKey returns the vault's key with its current committee, or ErrNotFound. The read is linearizable.
-// ErrNotFound needs two replicas, if there are two endpoints. So does the generation, if two accept a connection.
-// Concurrent calls share requests.
+// ErrNotFound needs two replicas, if there are two endpoints. So do the generation and the state, if two accept a
+// connection. Concurrent calls share requests.
 func (c *Client) GetKey(ctx context.Context, vaultID string) (*Key, error) {
 	if c.GetEndpointCount() == 1 {
 		return c.getKeyFromOneReplica(ctx, vaultID)
 	}
-	var waitForIndex indexWaiter
+	var waitForVersion versionWaiter
 	if cached, isCached := c.keys.Peek(vaultID); isCached {
-		waitForIndex = c.startIndexRead(vaultID, cached.LedgerIndex)
+		waitForVersion = c.startVersionRead(vaultID, cached.LedgerIndex)
 	}
 	key, err := c.getKeyFromOneReplica(ctx, vaultID)
 	if err != nil {
 		return nil, err
-	} else if waitForIndex == nil {
-		waitForIndex = c.startIndexRead(vaultID, key.LedgerIndex)
+	} else if waitForVersion == nil {
+		waitForVersion = c.startVersionRead(vaultID, key.LedgerIndex)
 	}
-	switch currentIndex, err := waitWhileTwoAreConnected(ctx, c, waitForIndex); {
-	case err != nil:
+	version, err := waitWhileTwoAreConnected(ctx, c, waitForVersion)
+	if err == nil && version.index > key.LedgerIndex {
+		key, err = c.readKey(context.WithValue(ctx, agreedIndexKey{}, version.index), vaultID, choosePreferred)
+	}
+	if err != nil {
 		return nil, err
-	case currentIndex > key.LedgerIndex:
-		return c.readKey(context.WithValue(ctx, agreedIndexKey{}, currentIndex), vaultID, choosePreferred)
 	}
+	key.State = cmp.Or(version.state, key.State)
 	return key, nil
 }
 
-// getKeyFromOneReplica is GetKey, except that a compromised replica can return an earlier generation.
+// getKeyFromOneReplica is GetKey, except that a compromised replica can return an earlier generation or a false state.
 func (c *Client) getKeyFromOneReplica(ctx context.Context, vaultID string) (*Key, error) {
 	return c.getKeyFrom(ctx, vaultID, choosePreferred)
 }
@@ -214,7 +216,10 @@ func (c *Client) readKeyPage(
 			return nil, false, err
 		}
 	}
-	return c.requestKeyPage(ctx, afterVaultID, pageSize, summaries)
+	if keys, hasMore, err = c.requestKeyPage(ctx, afterVaultID, pageSize, summaries); err == nil && summaries != nil {
+		err = c.confirmStates(ctx, keys, summaries)
+	}
+	return keys, hasMore, err
 }
 
 // requestKeyPage compares the page with summaries, unless that is nil.

@@ -13,7 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 )
 
-// A key proves itself, but nothing proves that a vault has none, or no later generation.
+// A key proves itself, but nothing proves that a vault has none, no later generation, or no closing.
 // See journal/two-replica-reads.md.
 
 // agreedIndexKey is the context key of the ledger index at which two replicas have reported the key of a read's vault.
@@ -42,23 +42,30 @@ func (c *Client) confirmMissingVault(ctx context.Context, vaultID string, read f
 	if !errors.Is(err, ErrNotFound) || c.GetEndpointCount() == 1 {
 		return err
 	}
-	index, confirmationErr := c.startIndexRead(vaultID, 0)(ctx)
-	if confirmationErr != nil || index == 0 {
+	version, confirmationErr := c.startVersionRead(vaultID, 0)(ctx)
+	if confirmationErr != nil || version.index == 0 {
 		return cmp.Or(confirmationErr, err)
 	}
-	return read(context.WithValue(ctx, agreedIndexKey{}, index))
+	return read(context.WithValue(ctx, agreedIndexKey{}, version.index))
 }
 
-// getCurrentIndex returns the ledger index of the generation that a response to query reports.
-func getCurrentIndex(query *keyforgev1.KeyQuery, key *keyforgev1.Key, isMissing bool) uint64 {
+// keyVersion holds what a key's certificate does not prove. The zero value stands for a vault without a key.
+type keyVersion struct {
+	// index is the ledger index of the current generation.
+	index uint64
+	state string
+}
+
+// getKeyVersion returns what a response to query reports. A replica omits a cached key only if its vault is open.
+func getKeyVersion(query *keyforgev1.KeyQuery, key *keyforgev1.Key, isMissing bool) keyVersion {
 	if isMissing {
-		return 0
+		return keyVersion{}
 	}
-	return cmp.Or(key.GetLedgerIndex(), query.GetCachedLedgerIndex())
+	return keyVersion{cmp.Or(key.GetLedgerIndex(), query.GetCachedLedgerIndex()), cmp.Or(key.GetState(), StateOpen)}
 }
 
-// indexWaiter returns the ledger index of a vault's current generation on which two replicas agree, or 0 without a key.
-type indexWaiter func(context.Context) (uint64, error)
+// versionWaiter returns the version on which two replicas agree.
+type versionWaiter func(context.Context) (keyVersion, error)
 
 // secondConnectionTimeout is how long a found key waits for a second endpoint to accept a connection.
 const secondConnectionTimeout = time.Second
@@ -105,39 +112,40 @@ func (c *Client) countConnectedEndpoints(ctx context.Context) int32 {
 	return count.Load()
 }
 
-// startIndexRead asks the replicas, which send no key for knownIndex. Concurrent calls share their first attempt.
-func (c *Client) startIndexRead(vaultID string, knownIndex uint64) indexWaiter {
+// startVersionRead asks the replicas, which send no key for knownIndex. Concurrent calls share their first attempt.
+func (c *Client) startVersionRead(vaultID string, knownIndex uint64) versionWaiter {
 	query := &keyforgev1.KeyQuery{CachedLedgerIndex: knownIndex}
 	batch, position := c.existenceReads.addLookup(&keyforgev1.KeyLookup{VaultId: vaultID, Query: query})
-	return func(ctx context.Context) (uint64, error) {
+	return func(ctx context.Context) (keyVersion, error) {
 		select {
 		case <-batch.done:
 			if result := batch.results[position]; result != nil {
-				return getCurrentIndex(query, result.GetKey(), result.GetNotFound()), nil
+				return getKeyVersion(query, result.GetKey(), result.GetNotFound()), nil
 			}
 		case <-ctx.Done():
-			return 0, fmt.Errorf("%w: no second replica confirms whether vault %q has a key, and which generation (%w)",
+			return keyVersion{}, fmt.Errorf(
+				"%w: no second replica confirms whether vault %q has a key, and which generation (%w)",
 				ErrUnavailable, vaultID, ctx.Err())
 		}
 		// A request of its own shares no other vault's refusal.
-		index, err := readAgreed(ctx, c, fmt.Sprintf("generation of vault %q", vaultID),
-			func(ctx context.Context, service serviceClient) (*uint64, error) {
+		version, err := readAgreed(ctx, c, fmt.Sprintf("generation of vault %q", vaultID),
+			func(ctx context.Context, service serviceClient) (*keyVersion, error) {
 				response, err := service.GetKey(ctx, &keyforgev1.GetKeyRequest{VaultId: vaultID, Query: query,
 					Pin: c.pin.newPin(c.pin.latest.Load())})
 				if isNotFoundRefusal(err) {
-					return new(uint64), nil
+					return new(keyVersion), nil
 				}
-				return new(getCurrentIndex(query, response.GetKey(), false)), err
-			}, func(a, b *uint64) bool { return *a == *b })
+				return new(getKeyVersion(query, response.GetKey(), false)), err
+			}, func(a, b *keyVersion) bool { return *a == *b })
 		if err != nil {
-			return 0, err
+			return keyVersion{}, err
 		}
-		return *index, nil
+		return *version, nil
 	}
 }
 
 // readExistence asks each endpoint at most once. Each result of batch is nil unless two replicas agree on its
-// getCurrentIndex, which is all that a caller may use.
+// getKeyVersion, which is all that a caller may use.
 func (c *Client) readExistence(ctx context.Context, batch *readBatch) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -162,8 +170,8 @@ func (c *Client) readExistence(ctx context.Context, batch *readBatch) {
 		for _, other := range received {
 			for index, result := range results {
 				if query := batch.lookups[index].GetQuery(); batch.results[index] == nil &&
-					getCurrentIndex(query, result.GetKey(), result.GetNotFound()) ==
-						getCurrentIndex(query, other[index].GetKey(), other[index].GetNotFound()) {
+					getKeyVersion(query, result.GetKey(), result.GetNotFound()) ==
+						getKeyVersion(query, other[index].GetKey(), other[index].GetNotFound()) {
 					batch.results[index] = result
 					agreedCount++
 				}

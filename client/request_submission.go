@@ -136,10 +136,10 @@ func (content *RequestContent) checkScheme(key *Key) error {
 
 // getCurrentKey is getSigningKey without its cache.
 func (c *Client) getCurrentKey(ctx context.Context, vaultID string, needsChainCode bool) (*ExtendedKey, error) {
-	if needsChainCode {
-		return c.GetExtendedKey(ctx, vaultID)
-	}
 	key, err := c.getKeyFromOneReplica(ctx, vaultID)
+	if err == nil && needsChainCode {
+		return c.ExtendKey(ctx, key)
+	}
 	return &ExtendedKey{Key: key}, err
 }
 

@@ -8,8 +8,8 @@ const (
 	LeaderHeader = "Keyforge-Leader"
 	// ImpairedHeader is set in the responses of a replica that serves worse than a healthy one would.
 	ImpairedHeader = "Keyforge-Impaired"
-	// SummaryHeader makes ListKeys return only each key's vault ID and ledger index. It is no field of the request, which
-	// release 0.5.0 would refuse. That release returns whole keys.
+	// SummaryHeader makes ListKeys return only each key's vault ID, ledger index and state. It is no field of the request,
+	// which release 0.5.0 would refuse. That release returns whole keys.
 	SummaryHeader = "Keyforge-Summary"
 	// ProbePath responds with status 503 unless the replica can serve a linearizable read.
 	ProbePath = "/probe"

@@ -254,8 +254,8 @@ func (s *server) ListKeys(
 	response := &keyforgev1.ListKeysResponse{HasMore: len(vaults) > pageSize, Ledger: proof}
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(apilink.SummaryHeader) != "" {
 		for _, vault := range page {
-			response.Keys = append(response.Keys,
-				&keyforgev1.Key{VaultId: vault.Owner.VaultID, LedgerIndex: vault.GetCurrentGeneration().IssueIndex})
+			response.Keys = append(response.Keys, &keyforgev1.Key{VaultId: vault.Owner.VaultID,
+				LedgerIndex: vault.GetCurrentGeneration().IssueIndex, State: view.GetVaultState(vault).String()})
 		}
 		return response, nil
 	}

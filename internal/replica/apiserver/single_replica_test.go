@@ -15,7 +15,10 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
 )
 
@@ -139,6 +142,42 @@ func TestOneReplicaCannotOmitAKeyFromAListing(t *testing.T) {
 	}
 }
 
+func TestOneReplicaCanNeitherHideNorInventAClosing(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		f, owner := s.fixture, log.Owner{Tenant: "alice", VaultID: "v"}
+		f.CommitAction(&record.SetProtocolVersion{Version: protocol.Version4})
+		s.issueKey(owner, "v", group.Secp256k1)
+		publicKey := protocoltest.Require(s.connectClient(t, "alice", s.endpoints...).GetKey(t.Context(), "v")).PublicKey
+		for _, expected := range []string{client.StateClosing, client.StateOpen} {
+			s.replicas[0].staleView.Store(s.cloneLedger())
+			command := state.NewCommand(ledgertest.Now,
+				ledgertest.NewClosingRequest(f.GetView(), publicKey, "alice", expected == client.StateOpen, ledgertest.Now))
+			command.Owner = &owner
+			f.CommitCommand(command)
+			if protocoltest.Require(s.connectClient(t, "alice", s.endpoints[0]).GetKey(t.Context(), "v")).State == expected {
+				t.Fatalf("the leader reports the state %s, expected the earlier one", expected)
+			}
+			for name, read := range map[string]func(*client.Client) *client.Key{
+				"GetKey":  func(c *client.Client) *client.Key { return protocoltest.Require(c.GetKey(t.Context(), "v")) },
+				"FindKey": func(c *client.Client) *client.Key { return protocoltest.Require(c.FindKey(t.Context(), publicKey)) },
+				"GetExtendedKey": func(c *client.Client) *client.Key {
+					return protocoltest.Require(c.GetExtendedKey(t.Context(), "v")).Key
+				},
+				"ListKeys": func(c *client.Client) (last *client.Key) {
+					for key, err := range c.ListKeys(t.Context(), "") {
+						last = protocoltest.Require(key, err)
+					}
+					return last
+				},
+			} {
+				if actual := read(s.connectClient(t, "alice", s.endpoints...)).State; actual != expected {
+					t.Errorf("%s reports the state %s, expected %s", name, actual, expected)
+				}
+			}
+		}
+	})
+}
+
 func TestOneReplicaCannotReturnAnEarlierGeneration(t *testing.T) {
 	runVirtualService(t, func(t *testing.T, s *virtualService) {
 		earlier := s.issueGenerations("alice", 2)
@@ -165,6 +204,12 @@ func TestOneReplicaCannotReturnAnEarlierGeneration(t *testing.T) {
 		requireGeneration(s.connectClient(t, "alice", s.endpoints[0]), 0)
 		requireGeneration(s.connectClient(t, "alice", s.endpoints...), 1)
 		requireGeneration(cached, 1)
+		finder := connectWithCache()
+		s.replicas[0].staleView.Store(earlier)
+		publicKey := protocoltest.Require(cached.GetKey(t.Context(), "v")).PublicKey
+		if key, err := finder.FindKey(t.Context(), publicKey); err != nil || key.Generation != 1 {
+			t.Errorf("the found key is %v with error %v, expected generation 1", key, err)
+		}
 		if generations := listGenerations(t, s.connectClient(t, "alice", s.endpoints...)); generations[0] != 1 {
 			t.Errorf("the listing has the generations %v, expected 1", generations)
 		}
