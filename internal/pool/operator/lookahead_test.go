@@ -108,7 +108,7 @@ func TestCompromisedReplicaMisdirectsNoLookahead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const backlogCount = 120
 			f := newFixture(t)
-			keys, unknown := f.issueKeys(backlogCount), newFixture(t).issueKeys(1)[0]
+			keys, unknownKey := f.issueKeys(backlogCount), make([]byte, 32)
 			f.delayBatches()
 			p := f.startProcess(kvtest.NewMemory())
 			f.loop.Advance(time.Second)
@@ -120,7 +120,7 @@ func TestCompromisedReplicaMisdirectsNoLookahead(t *testing.T) {
 			keys = append(keys, f.issueKeys(1)...)
 			for step := 0; !f.hasReceipt(backlogCount + 1); step++ {
 				f.sendToOperator(f.cluster.Genesis.Referees[compromised].Key, &message.ShareStorageQuery{
-					Keys: []message.IssuedKey{{Index: p.shares.GetProgress().Cursor + 6, PublicKey: unknown.record.PublicKey}}})
+					Keys: []message.IssuedKey{{Index: p.shares.GetProgress().Cursor + 6, PublicKey: unknownKey}}})
 				if step%50 == 25 {
 					f.queryStorage(backlogCount+1, keys[backlogCount])
 				}
