@@ -48,8 +48,11 @@ func (n *Node) sweepClosedKeys() {
 }
 
 func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
-	leader, hasLeader := n.link.GetLeader()
-	n.erasure.isSweeping = hasLeader && len(publicKeys) > 0
+	replica, hasReplica := n.link.GetLeader()
+	if index, found := n.stream.findReplica(n.stream.replica); found && !hasReplica {
+		replica, hasReplica = n.options.Genesis.Referees[index].Key, true
+	}
+	n.erasure.isSweeping = hasReplica && len(publicKeys) > 0
 	if len(publicKeys) == 0 {
 		n.erasure.sweptEpoch = min(erasableEpoch, n.erasure.erasableEpoch) // A restore may have reset the latter.
 		n.epochs.reconcileEpochs()
@@ -62,7 +65,7 @@ func (n *Node) queryClosedKeys(publicKeys [][]byte, erasableEpoch uint32) {
 		queryCount = min(queryCount, ejectedKeyQueriesPerSecond)
 	}
 	for _, publicKey := range publicKeys[:queryCount] {
-		n.options.Sender.Send(leader, &message.ClosedKeyQuery{PublicKey: publicKey})
+		n.options.Sender.Send(replica, &message.ClosedKeyQuery{PublicKey: publicKey})
 		n.deleteIfSuperseded(publicKey)
 	}
 	n.loop.Schedule(time.Second, func() { n.queryClosedKeys(publicKeys[queryCount:], erasableEpoch) })

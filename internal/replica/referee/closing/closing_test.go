@@ -136,6 +136,21 @@ func TestRotationErasesTheSharesOfAClosedVaultOnlyWithAProof(t *testing.T) {
 	c.RequireEqual("the problem count", len(c.Leader.GetStatus().Problems), 0)
 }
 
+func TestHolderErasesTheShareOfAClosedVaultWithoutALinkToTheLeader(t *testing.T) {
+	c := startClosing(t, time.Minute)
+	c.waitForState(state.VaultClosed, 2*closingDelay)
+	c.RequireSuccess(c.SubmitAction(new(record.RotatePool)))
+	c.Loop.Advance(15 * time.Second)
+	holder, leader := c.key.Descriptor.Members[0], c.Leader.GetIdentityKey()
+	c.RequireEqual("the share count before the backup", int(c.Operators[holder.Operator].GetStatus().ShareCount), 1)
+	c.Intercept = func(m *refereetest.Message) {
+		m.IsDropped = m.From == holder.SigningKey && m.To == leader || m.From == leader && m.To == holder.SigningKey
+	}
+	c.TakeBackup()
+	c.WaitUntil("epoch 1 is erased", 2*time.Minute, func() bool { return c.HasEpochs(2) })
+	c.RequireEqual("the share count", int(c.Operators[holder.Operator].GetStatus().ShareCount), 0)
+}
+
 // A backup lacks its own record and the erasures that follow it.
 func TestErasedShareOfAClosedVaultIsNotReportedLostAfterARestore(t *testing.T) {
 	c := startClosing(t, time.Minute)

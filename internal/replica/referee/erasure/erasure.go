@@ -79,17 +79,22 @@ func (n *notifier) sendStatus(operator signature.PublicKey, state state.EpochSta
 	n.sent[operator] = state
 	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, RotationID: state.RotationID,
 		NeedsBackup: state.NeedsBackup, UnconfirmedKeyCount: state.UnconfirmedKeyCount}
-	if state.EraseIndex == 0 || !n.IsLeader(n.ReplicaIndex) {
-		n.Send(operator, status)
+	isLeader := n.IsLeader(n.ReplicaIndex)
+	if state.EraseIndex == 0 || !isLeader { // Rotations need the followers' statuses, also while two replicas are down.
+		n.Send(operator, new(*status))
+	}
+	if state.EraseIndex == 0 {
 		return
 	}
 	n.RequestCertifiedEntry(state.EraseIndex, record.ErasureQuorum, func(entry *record.CertifiedEntry, err error) {
 		if err == nil {
 			status.Erasure, n.certifiedIndex = entry, max(n.certifiedIndex, state.EraseIndex)
-		} else {
+		} else if isLeader {
 			delete(n.sent, operator)
 		}
-		n.Send(operator, status)
+		if isLeader || err == nil && n.sent[operator] == state {
+			n.Send(operator, status)
+		}
 	})
 }
 
