@@ -33,3 +33,5 @@ The recovery's manual now says to repeat a failed change first, which prevents t
 The first option was built later: a response omitted the trailing changes that were not certified, unless they replaced a node's key. That made the expected failure pass, and broke none of the API's tests of authority changes. But the same test with a replaced replica key still failed, so the bug remained, and the attempt was dropped. It would also have hidden an undecided change from the administrators, who must not sign a second one, and it did not cover forwarded responses.
 
 The second option is still the only complete one. It is safe for a change that the client has never seen certified, because such a client is no worse off than one that was offline. That needs a new field in the checkpoint file, for which there was no time.
+
+A later design had replicas report how many changes are certified, and clients store only those. It was dropped before it was built: new replica keys can certify a checkpoint before their change is certified, and the client could then not verify its own checkpoint file.
