@@ -9,11 +9,15 @@ import (
 // GetLinkCount returns the number of links. Link i connects to endpoint i modulo GetEndpointCount.
 func (c *Client) GetLinkCount() int { return len(c.replicas.links) }
 
-// ReadArchivePage makes one request on one link, and verifies nothing. `keyforge referee backup` is its caller.
+// ReadArchivePage requests a page on one link, and does not verify it. `keyforge referee backup` is its caller.
 func (c *Client) ReadArchivePage(
 	ctx context.Context, linkIndex int, request *keyforgev1.ReadArchivePageRequest,
 ) (*keyforgev1.ReadArchivePageResponse, error) {
-	response, err := c.replicas.links[linkIndex].Service.ReadArchivePage(ctx, request)
+	service := c.replicas.links[linkIndex].Service
+	response, err := refuseOutdatedExport(ctx, c,
+		func(ctx context.Context) (*keyforgev1.ReadArchivePageResponse, error) {
+			return service.ReadArchivePage(ctx, request)
+		})
 	return response, unwrapRefusal(err)
 }
 

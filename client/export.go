@@ -23,7 +23,9 @@ const maxFailoverTimeout = 3 * time.Second
 func (c *Client) ExportEvidence(ctx context.Context, ledgerIndex uint64) ([]byte, error) {
 	response, err := invokePinned(ctx, c,
 		func(service serviceClient, pin *keyforgev1.Pin) (*keyforgev1.ExportEvidenceResponse, error) {
-			return service.ExportEvidence(ctx, &keyforgev1.ExportEvidenceRequest{LedgerIndex: ledgerIndex, Pin: pin})
+			return refuseOutdatedExport(ctx, c, func(ctx context.Context) (*keyforgev1.ExportEvidenceResponse, error) {
+				return service.ExportEvidence(ctx, &keyforgev1.ExportEvidenceRequest{LedgerIndex: ledgerIndex, Pin: pin})
+			})
 		})
 	if err != nil {
 		return nil, err
@@ -150,17 +152,19 @@ func copyChunks[T any, Chunk chunkResponse[T]](
 	defer cancel()
 	var receiveNext func() (Chunk, error)
 	message, err := invokePinned(ctx, c, func(service serviceClient, pin *keyforgev1.Pin) (Chunk, error) {
-		stream, err := open(ctx, service, pin)
-		if err != nil {
-			return nil, err
-		}
-		receiveNext = func() (Chunk, error) {
-			if stream.Receive() {
-				return stream.Msg(), nil
+		return refuseOutdatedExport(ctx, c, func(ctx context.Context) (Chunk, error) {
+			stream, err := open(ctx, service, pin)
+			if err != nil {
+				return nil, err
 			}
-			return nil, stream.Err()
-		}
-		return receiveNext()
+			receiveNext = func() (Chunk, error) {
+				if stream.Receive() {
+					return stream.Msg(), nil
+				}
+				return nil, stream.Err()
+			}
+			return receiveNext()
+		})
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,8 @@ Three lost machines that no witness reaches receive exactly what a referee recei
 
 A later attempt required the read lease for exports and backups. `TestOverlappingProcessesLeaveExportsAvailableWithoutAReadLease` and `TestOnlyExportsBackupsAndTheStatusNeedNoReadLease` then failed, and it was undone: during an outage of the witnesses, no export or backup would work any more. That risks data, and the known issue shows only certified entries. A flag that overrides the refusal would leave the same decision to a person who sees the same two cases.
 
+A third attempt fixed the part that a client can know. Its pin already excluded the lost machines once it had seen the recovery. But a client without that pin took an export from whichever endpoint it asked first, and `referee backup` ended at the size of the first two, although other endpoints led to the recovered referee. A replica without a lease now sends its certified size with each export and page. The client then asks all endpoints for theirs, and moves on if one is larger, as every ledger after a recovery without loss is. Asking who has a lease was rejected: one liar could claim it, and end all exports during an outage, but it cannot invent a certified checkpoint. `TestExportsAvoidLostMachinesBesideARecoveredEndpoint` fails without that. During an outage of the witnesses, an export or a page takes a round trip more, or 1 s if an endpoint is silent. What remains is a client that reaches only lost machines, or whose other endpoints take over 1 s. It sees exactly an outage.
+
 Machines whose clocks were suspended keep the rest of their lease, because they cannot observe the time that has passed.
 
 ## The only archivist records a false backup

@@ -11,6 +11,8 @@ const (
 	// SummaryHeader makes ListKeys return only each key's vault ID, ledger index and state. It is no field of the request,
 	// which release 0.5.0 would refuse. That release returns whole keys.
 	SummaryHeader = "Keyforge-Summary"
+	// UnleasedSizeHeader is the certified size of a replica that serves an export or a page without a read lease.
+	UnleasedSizeHeader = "Keyforge-Unleased-Size"
 	// ProbePath responds with status 503 unless the replica can serve a linearizable read.
 	ProbePath = "/probe"
 

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -155,8 +158,26 @@ func (g outputGate) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err := g.releaseOutput(ctx, request.Spec().Procedure, err); err != nil {
 			return nil, err
 		}
+		if err := g.markUnleased(ctx, request.Spec().Procedure, response.Header()); err != nil {
+			return nil, err
+		}
 		return response, nil
 	}
+}
+
+// markUnleased lets the caller of one of prefixProcedures look for a recovered referee among its other endpoints.
+func (g outputGate) markUnleased(ctx context.Context, procedure string, header http.Header) error {
+	if !slices.Contains(prefixProcedures, procedure) || procedure == keyforgev1.KeyforgeServiceGetCredentialsProcedure ||
+		g.Backend.CheckReadLease() == nil {
+		return nil
+	}
+	return g.limitCertification(ctx, func(ctx context.Context) error {
+		log, err := g.Backend.WaitForCertification(ctx, 1)
+		if err == nil {
+			header.Set(apilink.UnleasedSizeHeader, strconv.FormatUint(log.GetSigned().Size, 10))
+		}
+		return err
+	})
 }
 
 func (outputGate) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
@@ -167,7 +188,12 @@ func (g outputGate) WrapStreamingHandler(next connect.StreamingHandlerFunc) conn
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
 		procedure := stream.Spec().Procedure
 		err := next(ctx, &gatedStream{StreamingHandlerConn: stream,
-			releaseOutput: func() error { return g.releaseOutput(ctx, procedure, nil) }})
+			releaseOutput: func() error {
+				if err := g.releaseOutput(ctx, procedure, nil); err != nil {
+					return err
+				}
+				return g.markUnleased(ctx, procedure, stream.ResponseHeader())
+			}})
 		if err == nil {
 			return nil
 		}
