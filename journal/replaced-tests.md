@@ -899,5 +899,6 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 | `TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine` | Its last step expects a new boot of the replacement instead of its exit |
 | `TestReplicaMovesBackWithEmptyOrOldDisk`, `TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement` | They required that an old disk keeps its returning replacement out, which was [the bug](bugs/old-machine-displaces-its-replacement.md). Only an emptied or copied disk does so now |
 | `TestProcessThatOnlyTwoPeersStillAddressExits` | Now `…StartsAgain`. `TestReplacedProcessThatTwoPeersStillAddressExits` keeps the exit beside a replacement |
+| `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` | No longer an expected failure. Its last step, the repetition, has moved to the expected failure with an unapplied entry |
 | `TestPeerCannotForgeOrReplayObjection` | Also forges the disk number |
 | `TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow` | It damages both rows of the session, because the disk now loads with one |

@@ -28,7 +28,7 @@ A restarted replica has another nonce. With an empty disk, nothing that it sees 
 
 ## Test
 
-`TestReplicaThatMissesARecoveryReceivesItFromItsPeers` uses real processes, and hangs without the fix. `TestLateAuthorizationDoesNotReplaceALaterPendingRecovery` fails without its part. `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` is the expected failure for a replica without a valid authorization, and shows that a repetition ends the wait.
+`TestReplicaThatMissesARecoveryReceivesItFromItsPeers` uses real processes, and hangs without the fix. `TestLateAuthorizationDoesNotReplaceALaterPendingRecovery` fails without its part. `TestKnownIssueSurvivorsWithAnUnappliedEntryJoinAPartialRecovery` is the expected failure for a replica without a valid authorization, and shows that a repetition ends the wait.
 
 ## Cost
 
@@ -41,3 +41,11 @@ While `referee recover` waits, it checks every 2 s whether a replica refuses the
 The first attempt failed on real processes: a repeated last resort chose a new term, which the two rebuilt replicas ignore, so there were three logs and no leader. The repetition now keeps its term if the ledger is the same and at most two replicas have restarted. A separate command cannot know that the term is unused, so after an interrupted one, all five replicas must be stopped and started first.
 
 `TestRecoveryStartsAgainIfARestartedReplicaPreventsTheElection` covers the detection. On real processes, with two running survivors and a replica that was wiped again just after the signature, the referee served with all 60 keys.
+
+## A survivor becomes the third
+
+A running replica used to ignore a recovery that it had received. It now keeps it until it knows a leader. After 30 s, it rebuilds if exactly two peers have started that log, all peers are reachable, and the rebuild drops nothing: it has applied every command of its log, no peer has applied more, and the signed checkpoint extends its ledger. That is what its restart and a repetition would do, with more conditions. The [vote that was undone](unused-log-replaces-committed-entries.md) lacked the first of them.
+
+`TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` fails without this, and `TestFollowerWithAnUnappliedCommitFollowsNoStalledRecovery` without that condition. A first version also required the entries without a command to be applied, and never started: the surviving leader had appended the rejoins of the empty replicas.
+
+If both survivors have an unapplied command, as after a disaster under load, they still wait. The fifth replica may have committed it before it lost its disk, and dropping that condition lost such a commit in the test. `TestKnownIssueSurvivorsWithAnUnappliedEntryJoinAPartialRecovery` shows it.

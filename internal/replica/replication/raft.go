@@ -276,6 +276,7 @@ func (n *Node) setLeadership(current Leadership) {
 	}
 	n.leadership = current
 	if current.Leader != 0 {
+		n.deferredRecovery = deferredRecovery{}
 		n.config.Logger.Info("leader is known", "leader", n.getName(current.Leader), "term", current.Term)
 	}
 	lost := n.proposals.pending

@@ -72,7 +72,7 @@ func (n *Node) ValidateRecovery(recovery Recovery) error {
 	return nil
 }
 
-// Recover applies an administrator's recovery. It has no effect on a replica that has rejoined.
+// Recover applies an administrator's recovery. A replica that has rejoined applies it only in followStalledRecovery.
 func (n *Node) Recover(recovery Recovery) error {
 	if err := n.ValidateRecovery(recovery); err != nil {
 		return err
@@ -81,6 +81,8 @@ func (n *Node) Recover(recovery Recovery) error {
 		n.config.Logger.Warn("an administrator started a recovery", "restart_term", recovery.RestartTerm)
 		n.rejoin = rejoinState{recovery: recovery}
 		n.retryRejoin()
+	} else if recovery.RestartTerm > n.deferredRecovery.RestartTerm {
+		n.deferredRecovery = deferredRecovery{recovery, n.tickCount + downTicks}
 	}
 	return nil
 }

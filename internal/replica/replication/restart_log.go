@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -69,6 +70,45 @@ func (n *Node) abandonUnusedLog() {
 	n.rejoin, n.rebuild = rejoinState{}, &rebuild{isDetached: true, source: n.peers[0]}
 	n.enterPhase(phaseCatchingUp)
 	n.detachState(n.cancelRebuild)
+}
+
+// deferredRecovery is one that a running replica has received.
+type deferredRecovery struct {
+	Recovery
+	startTick uint64
+}
+
+// followStalledRecovery lets a running replica become the third on the log of its deferredRecovery, if no leader has
+// appeared. The rebuild must drop nothing: the replica has applied every command of its log, no peer has applied
+// more of that, and the checkpoint extends the state.
+func (n *Node) followStalledRecovery() {
+	deferred := n.deferredRecovery
+	if deferred.RestartTerm == 0 || n.tickCount < deferred.startTick || n.phase != phaseRunning ||
+		n.leadership.Leader != 0 {
+		return
+	}
+	rebuiltCount := 0
+	for _, p := range n.peers {
+		switch {
+		case n.isReachable(p) && p.phase == phaseRunning && p.appliedIndex == deferred.getRestartEntryID().Index:
+			rebuiltCount++
+		case !n.isReachable(p) || p.appliedIndex > n.applied.Index:
+			return
+		}
+	}
+	if rebuiltCount != QuorumSize-1 || n.countRunningPeers() >= QuorumSize-1 {
+		return
+	}
+	n.deferredRecovery = deferredRecovery{}
+	commands, isComplete, err := n.listUnappliedCommands()
+	if err != nil {
+		n.stopOnError(fmt.Errorf("read the log: %w", err))
+	} else if isComplete && len(commands) == 0 && n.ValidateRecovery(deferred.Recovery) == nil {
+		n.config.Logger.Warn("a recovery lacks a third replica, so this one rebuilds", "restart_term", deferred.RestartTerm)
+		n.withdrawReplica()
+		n.rejoin = rejoinState{recovery: deferred.Recovery}
+		n.retryRejoin()
+	}
 }
 
 // isUnsafeCandidacy reports whether m asks for a vote that Raft's comparison of the last entries could wrongly grant.

@@ -144,6 +144,23 @@ func TestUnusedLogWaitsForARecoveryAfterAnotherDiskIsLost(t *testing.T) {
 	s.waitForConvergence(allReplicas...)
 }
 
+// All replicas are reachable for longer than the wait of followStalledRecovery.
+func TestFollowerWithAnUnappliedCommitFollowsNoStalledRecovery(t *testing.T) {
+	s := startSplitLogs(t)
+	if err := s.getReplica(s.followers[1]).node.Recover(s.repetition); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range []ReplicaID{s.leader, s.followers[0]} {
+		s.replaceDisk(id, newEmptyDisk())
+		s.startReplicas(id)
+	}
+	s.removePartition()
+	s.clock.Advance(90 * time.Second)
+	if leader := s.findLeader(allReplicas...); leader != 0 {
+		t.Fatalf("replica %d leads with %d of %d commands", leader, s.getReplica(leader).machine.count, s.acknowledgedCount)
+	}
+}
+
 // The rebuild has dropped whatever the replica had acknowledged on that log.
 func TestReplicaOnAnUnusedLogGrantsNoVoteToAnEarlierLog(t *testing.T) {
 	s := startSplitLogs(t)
