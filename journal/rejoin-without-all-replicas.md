@@ -10,7 +10,7 @@ Since protocol version 6, the witnesses know every acknowledged entry.
 
 After 30 s with two or three peers, a replica polls those. Three of the disks must hold the history, as before. It then asks the replicas with the best log to check that log, and rejoins on the first confirmation.
 
-A check starts after the request, and so after the earlier boots have ended. It applies the unapplied entries to a batch that is discarded, requests new heads, and runs the check after a start on that ledger. It has no peers, so only stores with a first position confirm. A fence, emptied stores and silence confirm nothing.
+A check starts after the request, and so after the earlier boots have ended. It applies the unapplied entries to a batch that is discarded, requests new heads, and runs the check after a start on that ledger. It has no peers, so only stores with a first position confirm. A fence, emptied stores and silence confirm nothing. A replica that knows a leader starts no check, so a compromised peer cannot load a serving referee with them.
 
 The check after the election remains, and is what keeps replicas from answering. This one keeps them from voting, so that a wait for the fifth disk does not become a recovery.
 

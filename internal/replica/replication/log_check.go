@@ -170,6 +170,10 @@ func (n *Node) startLogCheck() {
 	done := func(result LogCheckResult) {
 		n.config.Loop.Schedule(0, func() { n.finishLogCheck(last, result) })
 	}
+	if n.leadership.Leader != 0 { // A quorum runs, and one peer must not make it replay its backlog.
+		done(LogUnconfirmed)
+		return
+	}
 	switch commands, isComplete, err := n.listUnappliedCommands(); {
 	case err != nil:
 		n.stopOnError(fmt.Errorf("read the log: %w", err))

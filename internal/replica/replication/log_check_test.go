@@ -58,6 +58,17 @@ func TestRejoinWithoutAllReplicasNeedsAConfirmationAndThreeHistories(t *testing.
 	}
 }
 
+func TestReplicaWithALeaderChecksNoLog(t *testing.T) {
+	c, ids := startCheckedCluster(t)
+	node := c.getReplica(ids[1]).node
+	node.config.CheckLog = func([][]byte, func(LogCheckResult)) { t.Error("the follower has started a check") }
+	sender := c.getReplica(ids[2]).node
+	sender.sendMessage(sender.getPeer(ids[1]), &checkRequest{id: 1, last: node.log.getLast()})
+	if c.clock.Advance(time.Second); c.sentCounts[kindCheckResponse] != 1 {
+		t.Fatalf("the follower has sent %d responses, expected 1", c.sentCounts[kindCheckResponse])
+	}
+}
+
 // commitBesideOldDisk commits on the first three replicas, stops all five, and rolls back the disk of the third.
 func commitBesideOldDisk(c *testCluster, ids []ReplicaID) {
 	c.clock.Advance(time.Second)
