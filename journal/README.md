@@ -146,6 +146,7 @@ Each file records one design decision: the problem, the options with their figur
 | [operator-shares](operator-shares.md) | Share storage | [disaster-recovery](disaster-recovery.md) |
 | [operator-epochs](operator-epochs.md) | Epoch secrets | [disaster-recovery](disaster-recovery.md) |
 | [final-erasure](final-erasure.md) | The proof that a key file may be destroyed | |
+| [unrecorded-shares](unrecorded-shares.md) | When an operator may delete a share that the ledger lacks | |
 | [disk-faults](disk-faults.md) | Disk faults under Pebble | |
 | [transport](transport.md) | Links between nodes | |
 | [thin-links](thin-links.md) | Every resend, hedge and timeout between nodes, on thin links | |

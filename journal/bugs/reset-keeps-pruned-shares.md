@@ -1,5 +1,7 @@
 # A reset takes the shares of pruned generations for lost ones
 
+> **Superseded** by [the rule for unrecorded shares](../unrecorded-shares.md): this fix could [destroy a key](reset-deletes-only-shares-after-better-backup.md).
+
 ## Found by
 
 A model that tested [the fix of superseded shares](reset-deletes-superseded-shares.md) on real processes, before its release.

@@ -86,7 +86,7 @@ func (n *Node) handleClosedKeyProof(proof *message.ClosedKeyProof) {
 	}
 }
 
-// deleteIfSuperseded deletes the key's share if its epoch may be erased, and a later generation is certified.
+// deleteIfSuperseded deletes the key's share if its epoch may be erased, and the pinned ledger has a later generation.
 func (n *Node) deleteIfSuperseded(publicKey []byte) {
 	hasErasableEntry := func() bool {
 		entry, err := n.shares.GetEntry(publicKey)
@@ -98,12 +98,12 @@ func (n *Node) deleteIfSuperseded(publicKey []byte) {
 	if !hasErasableEntry() {
 		return
 	}
-	l := &lookup{publicKey: publicKey, requiredCount: 1}
+	l := &lookup{publicKey: publicKey, requiredCount: 1, pin: n.stream.getPin().Checkpoint}
 	l.done = func() { // The next sweep repeats a lookup that has failed, or that a replica has answered falsely.
-		if l.outcome == nil || !hasErasableEntry() || n.checkBranch() != nil {
+		if l.pinnedOutcome == nil || !hasErasableEntry() || !n.followsPin(l) {
 			return
 		}
-		descriptor := &l.outcome.GetOutcome().Descriptor
+		descriptor := &l.pinnedOutcome.Descriptor
 		if n.updateShares(func(t *sharestore.Transaction) error {
 			return cmp.Or(t.PinEarlierGenerations(publicKey, descriptor), t.DeleteSuperseded(publicKey, descriptor.Generation))
 		}) {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ var errMissingEpoch = errors.New("the key file lacks the secret of its epoch")
 // derivation is what one outcome means for the operator.
 type derivation struct {
 	outcome *protocol.Outcome
+	// entryDigest is that of a validity.Outcome, or zero.
+	entryDigest protocol.Digest
 	// entry is nil unless the session issued a key to a committee that includes the operator.
 	entry    *sharestore.Entry
 	keyring  *protocol.Keyring
@@ -35,7 +38,9 @@ type derivation struct {
 func deriveShare(
 	outcome *validity.Outcome, receiver *protocol.Receiver, signingKey signature.PublicKey, epochs epochSet,
 ) *derivation {
-	return deriveStoredShare(outcome.GetOutcome(), receiver, signingKey, epochs)
+	d := deriveStoredShare(outcome.GetOutcome(), receiver, signingKey, epochs)
+	d.entryDigest = outcome.GetEntryDigest()
+	return d
 }
 
 // deriveStoredShare is deriveShare for an outcome that was certified before the share store received it.
@@ -113,7 +118,10 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 		return err
 	}
 	if generation := d.outcome.Descriptor.Generation; generation > 0 {
-		if err := transaction.KeepSuperseded(d.outcome.Record.PublicKey, generation, n.retention.backup.Size); err != nil {
+		publicKey := d.outcome.Record.PublicKey
+		successor := sharestore.Successor{LedgerIndex: d.outcome.LedgerIndex, EntryDigest: d.entryDigest}
+		if err := cmp.Or(transaction.KeepSuperseded(publicKey, generation, successor, n.retention.backup.Size),
+			transaction.DeleteIfReshared(publicKey, d.outcome.LedgerIndex)); err != nil {
 			return err
 		}
 	}
@@ -124,7 +132,8 @@ func (n *Node) storeDerivation(transaction *sharestore.Transaction, d *derivatio
 		if err := transaction.InheritPin(d.entry, d.outcome.Descriptor.VaultHash); err != nil {
 			return err
 		}
-		if err := d.entry.SealShare(d.keyring, d.share, n.options.Random); err != nil {
+		if err := cmp.Or(d.entry.SealShare(d.keyring, d.share, n.options.Random),
+			n.deleteDerivedCopy(transaction, d)); err != nil {
 			return err
 		}
 	case errors.Is(d.err, errMissingEpoch):

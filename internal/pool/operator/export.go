@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"slices"
 )
 
@@ -16,16 +15,19 @@ func (n *Node) ExportShare(publicKey []byte, callback ShareCallback) {
 		hasFallback: n.readShare(publicKey) != nil || len(n.listUnrecorded(publicKey, true)) > 0}
 	l.done = func() {
 		n.resolveLookup(l, func(share *Share, err error) {
-			unrecorded := n.listUnrecorded(publicKey, l.outcome == nil)
+			isHalted := n.checkBranch() != nil // Every stored share may then be of another branch than l.outcome.
+			unrecorded := n.listUnrecorded(publicKey, l.outcome == nil || isHalted)
+			if stored := n.readShare(publicKey); stored != nil && isHalted {
+				stored.IsUnconfirmed = true
+				unrecorded = append(unrecorded, stored)
+			}
 			if err != nil && len(unrecorded) > 0 {
 				share, err = selectUnrecorded(unrecorded), nil
 			}
 			if err == nil {
 				share.IsUnconfirmed = !l.isComplete() || l.outcome == nil || !share.matchesOutcome(l.outcome.GetOutcome())
 				share.OtherGenerations = slices.DeleteFunc(unrecorded, func(other *Share) bool {
-					// Without its outcome, any transcript of a reshare may be the one that enough members hold.
-					return other.Generation == share.Generation &&
-						(share.LedgerIndex > 0 || bytes.Equal(other.TranscriptDigest, share.TranscriptDigest))
+					return other.Value.Equal(share.Value) // Branches repeat generations, session IDs and ledger indices.
 				})
 			}
 			callback(share, err)

@@ -170,7 +170,8 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 			}
 		}
 		f.sendFromReplica(replica, &message.CertifiedOutcomeResponse{QueryID: received.QueryID,
-			CertifiedOutcomes: f.certifyOutcomes(received.PinnedSize, current...)})
+			CertifiedOutcomes: f.certifyOutcomes(received.PinnedSize, current...),
+			InclusionProof:    f.proveInclusion(received.ProvenIndex)})
 	case *message.ConsistencyRequest:
 		if received.NewSize <= uint64(len(f.outcomes)+1) {
 			hashes := protocoltest.Require(tlog.ProveTree(int64(received.NewSize), int64(received.OldSize), f.buildTree()))
@@ -179,6 +180,15 @@ func (f *fixture) handleMessage(to signature.PublicKey, received message.Message
 	case *message.StatementQuery:
 		f.sendFromReplica(replica, &message.StatementConfirmation{QueryID: received.QueryID})
 	}
+}
+
+// proveInclusion returns nil unless ledgerIndex is that of an outcome.
+func (f *fixture) proveInclusion(ledgerIndex uint64) record.Proof {
+	if ledgerIndex == 0 || ledgerIndex > uint64(len(f.outcomes)) {
+		return nil
+	}
+	size := int64(len(f.outcomes) + 1)
+	return record.NewProof(protocoltest.Require(tlog.ProveRecord(size, int64(ledgerIndex), f.buildTree())))
 }
 
 func (f *fixture) answerPoll(replica int, request message.OutcomeRequest, deadline time.Duration) {

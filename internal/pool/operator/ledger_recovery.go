@@ -42,6 +42,8 @@ type recoveryState struct {
 	lossTerm   uint64
 	lastResort signing.LastResort
 	timer      eventloop.Timer
+	// switchCount counts the halts that have ended since the start of the process.
+	switchCount int
 }
 
 // Transcode implements wire.Value.
@@ -225,6 +227,7 @@ func (n *Node) ResetCheckpoint() error {
 // followRestoredLedger ends the halt, and drops or repeats whatever rests on records that the ledger may have lost.
 func (n *Node) followRestoredLedger() {
 	eventloop.StopTimer(n.recoveries.timer)
+	n.recoveries.switchCount++
 	var erasure erasureState
 	if n.isLossPending() { // These statuses have arrived since the loss, and replicas repeat them only once a minute.
 		erasure.statuses = n.erasure.statuses

@@ -376,6 +376,7 @@ func TestLookupsOfAnotherBranchDropNoShareOfALostKey(t *testing.T) {
 		f.transmit = func(replica int, m message.Message) {
 			if response, isResponse := m.(*message.CertifiedOutcomeResponse); isResponse {
 				response.CertifiedOutcomes = other.certifyOutcomes(p.shares.GetProgress().PinnedSize, other.outcomes[3])
+				response.InclusionProof = other.proveInclusion(p.lookups[0].successor.LedgerIndex)
 				answerCount++
 			}
 			f.sendToOperator(f.cluster.Genesis.Referees[replica].Key, m)

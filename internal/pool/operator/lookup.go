@@ -55,14 +55,18 @@ type lookup struct {
 	// done runs once the lookup is complete or has timed out.
 	done func()
 	// outcome is the latest of those that responders have sent, or nil.
-	outcome *validity.Outcome
-	// minLedgerIndex is the lowest one of the responders' outcomes, or 0 if one has sent none.
-	minLedgerIndex uint64
-	responders     []int
-	// pin, unless its size is 0, is a checkpoint of the operator. pinnedLedgerIndex is the highest ledger index of the
-	// responders' outcomes that it provably contains, or 0.
-	pin               record.Checkpoint
-	pinnedLedgerIndex uint64
+	outcome    *validity.Outcome
+	responders []int
+	// pin, unless its size is 0, is a checkpoint of the operator. A certified outcome can be of any branch, so only
+	// what pin provably contains may delete a share.
+	pin record.Checkpoint
+	// pinnedOutcome is the latest of the responders' outcomes that pin contains, or nil.
+	pinnedOutcome *protocol.Outcome
+	// successor, unless zero, is a record to prove. isSuccessorPinned is set if pin contains it.
+	successor         sharestore.Successor
+	isSuccessorPinned bool
+	// switchCount is that of the recoveryState at the start.
+	switchCount int
 
 	queryID   [8]byte
 	startTime time.Duration
@@ -122,7 +126,7 @@ func (n *Node) startLookup(l *lookup) {
 		n.stopOnError(fmt.Errorf("generate a query ID: %w", err))
 		return
 	}
-	l.startTime, l.replica = n.loop.Now(), n.stream.replica
+	l.startTime, l.replica, l.switchCount = n.loop.Now(), n.stream.replica, n.recoveries.switchCount
 	n.lookups = append(n.lookups, l)
 	n.continueLookup(l)
 }
@@ -157,7 +161,8 @@ func (n *Node) continueLookup(l *lookup) {
 	}
 	if found {
 		n.options.Sender.Send(n.options.Genesis.Referees[replica].Key, &message.CertifiedOutcomeQuery{
-			OutcomeQuery: message.OutcomeQuery{QueryID: l.queryID, PublicKey: l.publicKey}, PinnedSize: l.pin.Size})
+			OutcomeQuery: message.OutcomeQuery{QueryID: l.queryID, PublicKey: l.publicKey}, PinnedSize: l.pin.Size,
+			ProvenIndex: l.successor.LedgerIndex})
 		l.replica = replica + 1
 	}
 	l.timer = n.loop.Schedule(retryDelay, func() { n.continueLookup(l) })
@@ -173,25 +178,31 @@ func (n *Node) handleOutcomeResponse(replica int, response *message.CertifiedOut
 	if err != nil {
 		return // The next replica is asked after queryRetryInterval.
 	}
-	var ledgerIndex uint64
+	extendsPin := l.pin.Size > 0 && response.Checkpoint.VerifyConsistency(&l.pin, response.ConsistencyProof) == nil
 	if certified != nil {
 		outcome := certified.GetOutcome()
-		ledgerIndex = outcome.LedgerIndex
 		if outcome.Record == nil || !bytes.Equal(outcome.Record.PublicKey, l.publicKey) {
 			return
 		}
 		if l.outcome == nil || l.isChallenged(certified) || outcome.LedgerIndex > l.outcome.GetOutcome().LedgerIndex {
 			l.outcome = certified
 		}
-		if ledgerIndex < l.pin.Size && response.Checkpoint.VerifyConsistency(&l.pin, response.ConsistencyProof) == nil {
-			l.pinnedLedgerIndex = max(l.pinnedLedgerIndex, ledgerIndex)
+		if extendsPin && outcome.LedgerIndex < l.pin.Size &&
+			(l.pinnedOutcome == nil || outcome.LedgerIndex > l.pinnedOutcome.LedgerIndex) {
+			l.pinnedOutcome = outcome
 		}
 	}
-	if len(l.responders) == 0 || ledgerIndex < l.minLedgerIndex {
-		l.minLedgerIndex = ledgerIndex
+	if index := l.successor.LedgerIndex; extendsPin && 0 < index && index < l.pin.Size &&
+		response.Checkpoint.VerifyDigestInclusion(index, l.successor.EntryDigest, response.InclusionProof) == nil {
+		l.isSuccessorPinned = true
 	}
 	l.responders = append(l.responders, replica)
 	n.continueLookup(l)
+}
+
+// followsPin reports whether the operator still follows the branch of l.pin.
+func (n *Node) followsPin(l *lookup) bool {
+	return l.switchCount == n.recoveries.switchCount && n.checkBranch() == nil
 }
 
 // matchesOutcome checks the share against the recorded commitments. The session ID does not identify a

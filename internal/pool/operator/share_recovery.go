@@ -62,7 +62,6 @@ func (n *Node) storeDetachedRecovery(transaction *sharestore.Transaction, d *der
 	if err := d.entry.SealShare(d.keyring, d.share, n.options.Random); err != nil {
 		return err
 	}
-	transaction.PutUnrecorded(d.entry)
 	n.erasure.sweptEpoch, n.erasure.hasReviewedReplay = 0, false // Both passes may have preceded this share.
-	return nil
+	return transaction.AddUnrecorded(d.entry)
 }

@@ -7,24 +7,40 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 )
 
-// reviewUnrecorded asks the referee about each key with an unrecorded reshare. The ledger may hold an earlier
-// generation whose committee, and therefore whose outcome stream, does not include the operator.
+// An unrecorded share is deleted only on evidence from the pinned ledger: that has reshared the key since the switch,
+// yields the same share, or contains the record that has replaced the share. See journal/unrecorded-shares.md.
+
+// reviewItem is the subject of one lookup of a review.
+type reviewItem struct {
+	publicKey []byte
+	successor sharestore.Successor
+}
+
+// deleteDerivedCopy deletes the unrecorded copy of d.share, which the transaction stores as an entry.
+func (n *Node) deleteDerivedCopy(t *sharestore.Transaction, d *derivation) error {
+	_, err := t.TakeDetachedRecovery(d.entry, d.outcome)
+	return cmp.Or(err, n.shares.DeleteUnrecorded(t, d.entry.PublicKey, func(entry *sharestore.Entry) bool {
+		share := n.epochs.set.openShare(entry)
+		return share != nil && share.Value.Equal(d.share)
+	}))
+}
+
+// reviewUnrecorded asks the referee about each unrecorded share. The outcome stream lacks pruned reshares, and those
+// of committees without the operator.
 func (n *Node) reviewUnrecorded() {
-	var publicKeys [][]byte
+	var items []reviewItem
 	if err := n.shares.ScanUnrecorded(nil, func(entry *sharestore.Entry) error {
-		if entry.Generation > 0 {
-			publicKeys = append(publicKeys, entry.PublicKey)
-		}
-		return nil
+		successor, err := n.shares.GetSuccessor(entry)
+		items = append(items, reviewItem{entry.PublicKey, successor})
+		return err
 	}); err != nil {
 		n.stopOnError(err)
 		return
 	}
-	n.reviewKeys(publicKeys)
+	n.reviewItems(items)
 }
 
-// reviewAfterReplay starts a review when the outcome stream first catches up after a last resort or a restart. The
-// replay itself drops no unrecorded share, although the ledger may have reshared the key since the recovery.
+// reviewAfterReplay starts a review when the outcome stream first catches up after a last resort or a restart.
 func (n *Node) reviewAfterReplay() {
 	if n.stream.isCaughtUp && !n.erasure.hasReviewedReplay {
 		n.erasure.hasReviewedReplay = true
@@ -42,24 +58,42 @@ func (n *Node) reviewBeforeLastErasure() {
 	}
 }
 
-func (n *Node) reviewKeys(publicKeys [][]byte) {
-	n.erasure.isReviewing = len(publicKeys) > 0
+func (n *Node) reviewItems(items []reviewItem) {
+	n.erasure.isReviewing = len(items) > 0
 	if !n.erasure.isReviewing {
 		return
 	}
-	l := &lookup{publicKey: publicKeys[0], requiredCount: confirmationQuorum, pin: n.stream.getPin().Checkpoint}
+	l := &lookup{publicKey: items[0].publicKey, requiredCount: confirmationQuorum, pin: n.stream.getPin().Checkpoint,
+		successor: items[0].successor}
 	l.done = func() {
-		if !l.isComplete() {
-			n.loop.Schedule(fetchTimeout, func() { n.reviewKeys(publicKeys) })
-		} else if l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error {
-			// One replica can serve an outcome of the lost branch, and both can after a fork.
-			return cmp.Or(n.shares.DeleteEarlierUnrecorded(t, l.publicKey, min(l.minLedgerIndex, l.pinnedLedgerIndex)),
-				t.SetRecordedIndex(l.publicKey, l.minLedgerIndex))
-		}) {
-			n.reviewKeys(publicKeys[1:])
+		switch {
+		case !n.followsPin(l): // Another review follows the end of the halt.
+		case !l.isComplete():
+			n.loop.Schedule(fetchTimeout, func() {
+				if n.followsPin(l) {
+					n.reviewItems(items)
+				}
+			})
+		case l.outcome == nil || n.updateShares(func(t *sharestore.Transaction) error { return n.applyReview(t, l) }):
+			n.reviewItems(items[1:])
 		}
 	}
 	n.startLookup(l)
+}
+
+// applyReview requires l.outcome.
+func (n *Node) applyReview(t *sharestore.Transaction, l *lookup) error {
+	err := t.SetBaseline(l.publicKey, l.outcome.GetOutcome().LedgerIndex)
+	if outcome := l.pinnedOutcome; outcome != nil && outcome.Descriptor.Generation > 0 {
+		err = cmp.Or(err, t.DeleteIfReshared(l.publicKey, outcome.LedgerIndex))
+	}
+	if l.isSuccessorPinned {
+		err = cmp.Or(err, n.shares.DeleteUnrecorded(t, l.publicKey, func(entry *sharestore.Entry) bool {
+			successor, readErr := n.shares.GetSuccessor(entry)
+			return readErr == nil && successor == l.successor
+		}))
+	}
+	return err
 }
 
 // listUnrecorded returns the key's unrecorded shares that the key file decrypts, by ascending generation.
@@ -68,6 +102,9 @@ func (n *Node) listUnrecorded(publicKey []byte, includesSuperseded bool) (shares
 	addShare := func(entry *sharestore.Entry) error {
 		if share := n.epochs.set.openShare(entry); share != nil {
 			share.IsUnconfirmed = true
+			if share.LedgerIndex > 0 { // Its suffix is no digest of a transcript.
+				share.TranscriptDigest = nil
+			}
 			shares = append(shares, share)
 		}
 		return nil

@@ -100,22 +100,28 @@ type CertifiedOutcomeQuery struct {
 	OutcomeQuery
 	// PinnedSize, unless it is 0, asks for the response's ConsistencyProof.
 	PinnedSize uint64
+	// ProvenIndex, unless it is 0, asks for the response's InclusionProof of that ledger index.
+	ProvenIndex uint64
 }
 
 // Transcode implements wire.Value.
 func (m *CertifiedOutcomeQuery) Transcode(c *wire.Codec) {
 	m.OutcomeQuery.Transcode(c)
 	wire.Uint(c, &m.PinnedSize)
+	wire.Uint(c, &m.ProvenIndex)
 }
 
 // CertifiedOutcomeResponse has one claim, or none if the replica's ledger has no such key.
 type CertifiedOutcomeResponse struct {
 	QueryID [8]byte
 	CertifiedOutcomes
+	// InclusionProof leads to Checkpoint from the entry at the query's ProvenIndex, which may be pruned.
+	InclusionProof record.Proof
 }
 
 // Transcode implements wire.Value.
 func (m *CertifiedOutcomeResponse) Transcode(c *wire.Codec) {
 	c.Fixed(m.QueryID[:])
 	m.CertifiedOutcomes.Transcode(c)
+	c.Bytes((*[]byte)(&m.InclusionProof), record.MaxProofSize)
 }

@@ -39,9 +39,14 @@ func (p *Checkpoint) ComputeDigest(clusterID protocol.ClusterID) protocol.Digest
 
 // VerifyInclusion checks that a verified checkpoint contains the encoded record entry at index.
 func (p *Checkpoint) VerifyInclusion(index uint64, entry []byte, proof Proof) error {
+	return p.VerifyDigestInclusion(index, ComputeEntryDigest(entry), proof)
+}
+
+// VerifyDigestInclusion is VerifyInclusion for the result of ComputeEntryDigest.
+func (p *Checkpoint) VerifyDigestInclusion(index uint64, entryDigest protocol.Digest, proof Proof) error {
 	hashes, err := p.parseProof(proof)
 	if err == nil {
-		err = tlog.CheckRecord(hashes, int64(p.Size), tlog.Hash(p.Root), int64(index), tlog.RecordHash(entry))
+		err = tlog.CheckRecord(hashes, int64(p.Size), tlog.Hash(p.Root), int64(index), tlog.Hash(entryDigest))
 	}
 	if err != nil {
 		return fmt.Errorf("the checkpoint of size %d does not contain this entry at index %d: %w", p.Size, index, err)

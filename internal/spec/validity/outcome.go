@@ -12,7 +12,13 @@ import (
 
 // Outcome is how a session closed, according to a certified record. Its recovery data is absent, or the record names
 // it. The descriptor of a key is that of its session; of an abort's descriptor, only the session ID is verified.
-type Outcome struct{ outcome protocol.Outcome }
+type Outcome struct {
+	outcome     protocol.Outcome
+	entryDigest protocol.Digest
+}
+
+// GetEntryDigest returns the Merkle leaf hash of a reshare's closing record, and zero for any other session.
+func (o *Outcome) GetEntryDigest() protocol.Digest { return o.entryDigest }
 
 // GetOutcome returns the content.
 func (o *Outcome) GetOutcome() *protocol.Outcome { return &o.outcome }
@@ -52,6 +58,9 @@ func VerifyOutcomes(
 		}
 		if err != nil {
 			return nil, fmt.Errorf("outcome at ledger index %d: %w", claim.Index, err)
+		}
+		if verified := outcomes[position]; verified != nil && verified.outcome.Descriptor.Generation > 0 {
+			verified.entryDigest = record.ComputeEntryDigest(entries[position])
 		}
 	}
 	if err := checkpoint.GetSigned().VerifyBatchInclusion(indices, entries, proof); err != nil {
@@ -139,5 +148,5 @@ func decodeOutcome(index uint64, entry []byte, descriptor *protocol.Descriptor) 
 		return nil, fmt.Errorf("the record closes session %s, but the descriptor names session %s with open index %d",
 			sessionID, descriptor.SessionID, descriptor.OpenIndex)
 	}
-	return &Outcome{outcome}, nil
+	return &Outcome{outcome: outcome}, nil
 }

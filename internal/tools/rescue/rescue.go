@@ -117,7 +117,8 @@ func splitByTranscript(shares []control.Share) (subsets [][]control.Share) {
 
 // interpolateByRecord separates the shares of one generation number, which can have two records after a restore.
 // It returns nil if no record's shares yield the key. A holder that has not seen its record reports ledger index 0,
-// so each record is tried with and without those shares.
+// so each record is tried with and without those shares. Two branches can also use one index, so the confirmed and the
+// unconfirmed shares are tried separately.
 func interpolateByRecord(g group.Group, publicKey []byte, shares []control.Share) *Result {
 	sharesByIndex := make(map[uint64][]control.Share)
 	for _, share := range shares {
@@ -125,7 +126,9 @@ func interpolateByRecord(g group.Group, publicKey []byte, shares []control.Share
 	}
 	for _, ledgerIndex := range slices.Backward(slices.Sorted(maps.Keys(sharesByIndex))) {
 		own := sharesByIndex[ledgerIndex]
-		for _, candidates := range [][]control.Share{slices.Concat(own, sharesByIndex[0]), own} {
+		confirmed := slices.DeleteFunc(slices.Clone(own), func(share control.Share) bool { return share.Unconfirmed })
+		unconfirmed := slices.DeleteFunc(slices.Clone(own), func(share control.Share) bool { return !share.Unconfirmed })
+		for _, candidates := range [][]control.Share{slices.Concat(own, sharesByIndex[0]), own, confirmed, unconfirmed} {
 			if result, err := interpolateSharing(g, publicKey, candidates, nil, func(control.Share) {}); err == nil {
 				return result
 			}

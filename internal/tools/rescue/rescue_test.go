@@ -28,7 +28,12 @@ func TestCombineAcceptsSharesWhoseHoldersHaveNotSeenTheRecord(t *testing.T) {
 		return shares
 	}
 	partlyRecorded := slices.Concat(listShares(kept, 121, 1), listShares(kept, 0, 2, 3))
+	unconfirmed := listShares(kept, 121, 1, 2, 3)
+	for index := range unconfirmed {
+		unconfirmed[index].Unconfirmed = true
+	}
 	for name, shares := range map[string][]control.Share{
+		"two records at one ledger index":     slices.Concat(unconfirmed, listShares(other, 121, 1, 4)),
 		"one record":                          partlyRecorded,
 		"two records":                         slices.Concat(partlyRecorded, listShares(other, 130, 1, 4)),
 		"unrecorded shares of another record": slices.Concat(listShares(kept, 121, 1, 2, 3), listShares(other, 0, 4)),

@@ -26,9 +26,8 @@ func (s *Store) SwitchBranch(branchIndex uint64, pin func(*Transaction)) error {
 	if err := s.Update(func(t *Transaction) error {
 		t.Progress = Progress{}
 		pin(t)
-		for _, prefix := range []byte{prefixPin, prefixVaultPin} {
-			t.batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
-		}
+		t.deleteTable(prefixPin)
+		t.deleteTable(prefixVaultPin)
 		t.batch.Set(switchKey, binary.AppendUvarint([]byte{1}, branchIndex))
 		return s.detachSuperseded(t)
 	}); err != nil {
@@ -50,13 +49,9 @@ func (s *Store) finishSwitch() error {
 	}
 	return s.Update(func(t *Transaction) error {
 		t.batch.DeleteRange(switchKey, []byte{prefixMark + 1})
-		t.batch.DeleteRange([]byte{prefixRecorded}, []byte{prefixRecorded + 1})
-		branchIndex, size := binary.Uvarint(encoded[1:])
-		if size <= 0 {
-			branchIndex = math.MaxUint64
-		}
-		t.putRecordedIndex(replayEndKey, branchIndex)
-		if branchIndex < math.MaxUint64 {
+		t.deleteTable(prefixRecorded)
+		t.disableReplayDeletions()
+		if branchIndex, size := binary.Uvarint(encoded[1:]); size > 0 && branchIndex < math.MaxUint64 {
 			t.putRecordedIndex(branchIndexKey, branchIndex)
 		}
 		return nil
@@ -87,9 +82,9 @@ func (s *Store) detachPage(start []byte) (next []byte, err error) {
 			}
 			t.deleteEntry(entry)
 			if entry.State == StateStored {
-				t.PutUnrecorded(entry)
+				err = t.AddUnrecorded(entry)
 			}
-			return true, nil
+			return true, err
 		})
 	})
 	return next, err

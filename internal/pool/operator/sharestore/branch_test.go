@@ -68,16 +68,16 @@ func TestBranchSwitchContinuesAfterARestartAndDropsNoShare(t *testing.T) {
 		f.requireCounts(0, branchKeyCount)
 		f.putEntry(0, 0, 1) // The ledger has lost this key's reshares.
 		f.putEntry(1, 0, 2)
-		f.putEntry(1, 6, 3)
+		f.putEntry(1, 6, 3) // This can be another sharing.
 		f.putEntry(0, 1, 5)
-		f.requireCounts(2, branchKeyCount-1)
+		f.requireCounts(2, branchKeyCount)
 
-		// A reshare after the recovery shows that the ledger's generation was usable, to its members and to others.
-		f.putEntry(0, 2, 6)
-		f.commitChange(func(t *Transaction) error { return t.SetRecordedIndex([]byte("2"), 5) })
-		f.requireCounts(2, branchKeyCount-2)
-		f.commitChange(func(t *Transaction) error { return t.SetRecordedIndex([]byte("2"), 6) })
-		f.requireCounts(2, branchKeyCount-3)
+		// Only a reshare after the recovery shows that the ledger's generation was usable.
+		f.commitChange(func(t *Transaction) error { return t.SetBaseline([]byte("2"), 1) })
+		f.commitChange(func(t *Transaction) error { return t.DeleteIfReshared([]byte("2"), 5) })
+		f.requireCounts(2, branchKeyCount)
+		f.commitChange(func(t *Transaction) error { return t.DeleteIfReshared([]byte("2"), 6) })
+		f.requireCounts(2, branchKeyCount-1)
 	}
 }
 

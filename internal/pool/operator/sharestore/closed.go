@@ -2,12 +2,8 @@ package sharestore
 
 // DeleteClosed deletes the shares of a closed vault's key whose epoch is at most erasableEpoch.
 func (s *Store) DeleteClosed(t *Transaction, publicKey []byte, erasableEpoch uint32) error {
-	if err := s.ScanUnrecorded(publicKey, func(entry *Entry) error {
-		if entry.Epoch <= erasableEpoch {
-			t.batch.Delete(buildUnrecordedKey(entry))
-		}
-		return nil
-	}); err != nil {
+	isErasable := func(entry *Entry) bool { return entry.Epoch <= erasableEpoch }
+	if err := s.DeleteUnrecorded(t, publicKey, isErasable); err != nil {
 		return err
 	}
 	entry, err := s.GetEntry(publicKey)

@@ -32,17 +32,12 @@ func (s *Store) HasDetachedRecoveries() bool {
 
 // TakeDetachedRecovery deletes the detached recovery of entry, and reports whether that existed with outcome.
 func (t *Transaction) TakeDetachedRecovery(entry *Entry, outcome *protocol.Outcome) (bool, error) {
+	if !t.tables.hasDetachedRecoveries {
+		return false, nil
+	}
 	found, err := hasOutcome(t.batch, buildDetachedKey(entry), outcome)
 	if found {
 		t.batch.Delete(buildDetachedKey(entry))
 	}
 	return found, err
-}
-
-// deleteUnrecordedCopy deletes the unrecorded share or the detached recovery of entry.
-func (t *Transaction) deleteUnrecordedCopy(entry *Entry) {
-	t.batch.Delete(buildUnrecordedKey(entry))
-	if t.tables.hasDetachedRecoveries {
-		t.batch.Delete(buildDetachedKey(entry))
-	}
 }

@@ -25,7 +25,7 @@ const (
 	prefixMark       = 'c' // See switchKey.
 	prefixUnrecorded = 'd' // See buildUnrecordedKey.
 	prefixSuperseded = 'y' // See buildCopyKey.
-	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See replayEndKey.
+	prefixRecorded   = 'k' // Followed by the public key. The value is a ledger index. See DeleteIfReshared.
 	prefixPin        = 'p' // Followed by the public key.
 	prefixVaultPin   = 'h' // Followed by the vault's hash.
 	prefixRecipients = 'j' // See buildRecipientsKey.
@@ -34,6 +34,10 @@ const (
 	prefixUnverifiedLink = 'w'
 	// prefixDetachedRecovery is followed as prefixUnrecorded is. The value is a protocol.Outcome.
 	prefixDetachedRecovery = 'x'
+	// prefixSuccessor is followed as prefixSuperseded is. The value is a Successor.
+	prefixSuccessor = 'z'
+	// prefixDetachedSuccessor is followed as prefixUnrecorded is. The value is a Successor.
+	prefixDetachedSuccessor = 'g'
 )
 
 const (
@@ -72,8 +76,8 @@ type Entry struct {
 	State State
 	// sealedShare is a nonce and an AES-256-GCM ciphertext that authenticates the fields above.
 	sealedShare []byte
-	// TranscriptDigest distinguishes the unrecorded shares of one disputed reshare whose outcome is unknown. It is the
-	// suffix of their kv keys, and otherwise empty.
+	// TranscriptDigest distinguishes unrecorded shares whose other fields are equal: those of one disputed reshare whose
+	// outcome is unknown, and those of two branches. It is the suffix of their kv keys, and otherwise empty.
 	TranscriptDigest []byte
 }
 

@@ -12,7 +12,7 @@ func (s *Store) HasPendingShares() bool { return s.tables.hasPending }
 // DeleteObsoleteRows deletes the shares that a witnessed ledger makes unnecessary. It keeps the unrecorded ones.
 func (t *Transaction) DeleteObsoleteRows() {
 	for _, prefix := range obsoletePrefixes {
-		t.batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
+		t.deleteTable(prefix)
 	}
 	t.tables.hasPending = false
 }

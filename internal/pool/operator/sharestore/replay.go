@@ -1,21 +1,9 @@
 package sharestore
 
-// replayEndKey holds the highest cursor from which the stream was rewound since the last SwitchBranch, or its index.
-// Outcomes up to it may precede a restore, so they prove nothing about the generation that the ledger returned to.
+import "math"
+
+// replayEndKey is read only by release 0.5.0, whose outcome stream deletes unrecorded shares beyond that cursor.
 var replayEndKey []byte // The empty public key of the table prefixRecorded.
 
-// recordRewind must precede the commit of t.
-func (t *Transaction) recordRewind() error {
-	if t.Progress.Cursor >= t.startCursor {
-		return nil
-	}
-	replayEnd, err := readRecordedIndex(t.batch, replayEndKey)
-	t.putRecordedIndex(replayEndKey, max(replayEnd, t.startCursor))
-	return err
-}
-
-// isReplaying reports whether t may hold outcomes that the store has seen before.
-func (t *Transaction) isReplaying() (bool, error) {
-	replayEnd, err := readRecordedIndex(t.batch, replayEndKey)
-	return t.startCursor < replayEnd, err
-}
+// disableReplayDeletions keeps a rollback during a replay from deleting unrecorded shares.
+func (t *Transaction) disableReplayDeletions() { t.putRecordedIndex(replayEndKey, math.MaxUint64) }

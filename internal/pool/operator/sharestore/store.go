@@ -127,13 +127,13 @@ func hasOutcome(reader kv.Reader, key []byte, outcome *protocol.Outcome) (bool, 
 // Update commits the changes that update makes, atomically and without a sync, unless update fails.
 func (s *Store) Update(update func(*Transaction) error) error {
 	t := &Transaction{Progress: s.metadata.progress, batch: s.database.NewBatch(), epochs: slices.Clone(s.metadata.epochs),
-		tables: s.tables, startCursor: s.metadata.progress.Cursor}
+		tables: s.tables}
 	defer t.batch.Close()
 	if err := update(t); err != nil {
 		return err
 	}
-	if err := t.recordRewind(); err != nil {
-		return err
+	if t.Progress.Cursor < s.metadata.progress.Cursor {
+		t.disableReplayDeletions()
 	}
 	updated := metadata{owner: s.metadata.owner, progress: t.Progress}
 	updated.epochs = slices.DeleteFunc(t.epochs, func(usage EpochUsage) bool {
@@ -154,8 +154,6 @@ type Transaction struct {
 	batch    kv.Batch
 	epochs   []EpochUsage
 	tables   tableState
-	// startCursor is the committed Progress.Cursor.
-	startCursor uint64
 }
 
 // GetEpochUsage returns the modifiable usage of epoch. It is valid until the next call on t.
@@ -181,14 +179,7 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 			entry.State != StateStored {
 			return nil
 		}
-		if existing.Generation == entry.Generation {
-			t.deleteEntry(existing)
-		} else if err := t.supersedeEntry(existing); err != nil {
-			return err
-		}
-	}
-	if t.tables.hasUnrecorded && entry.State == StateStored {
-		t.deleteUnrecordedCopy(entry)
+		t.deleteEntry(existing)
 	}
 	t.GetEpochUsage(entry.Epoch).EntryCounts[entry.State]++
 	t.batch.Set(buildKey(prefixEntry, entry.PublicKey), wire.Encode(entry))
@@ -202,22 +193,13 @@ func (t *Transaction) PutEntry(entry *Entry, outcome *protocol.Outcome) error {
 func (t *Transaction) DeleteSuperseded(publicKey []byte, generation uint32) error {
 	existing, err := readEntry(t.batch, publicKey)
 	if existing != nil && existing.Generation < generation {
-		return t.supersedeEntry(existing)
+		t.deleteEntry(existing)
 	}
 	return err
 }
 
-// supersedeEntry deletes entry, which a later generation of the ledger replaces.
-func (t *Transaction) supersedeEntry(entry *Entry) error {
-	t.deleteEntry(entry)
-	if !t.tables.hasUnrecorded {
-		return nil
-	}
-	t.deleteUnrecordedCopy(entry) // The replay may not have derived a share that SwitchBranch has moved.
-	if isReplaying, err := t.isReplaying(); isReplaying || err != nil {
-		return err
-	}
-	return t.deleteUnrecorded(entry.PublicKey)
+func (t *Transaction) deleteTable(prefix byte) {
+	t.batch.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 }
 
 func (t *Transaction) deleteEntry(entry *Entry) {

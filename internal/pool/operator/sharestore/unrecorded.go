@@ -2,6 +2,8 @@ package sharestore
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 // An unrecorded share is one whose generation the ledger lacks, after a recovery with a loss. Nothing can recompute
 // it, so it is kept apart from the entries: it counts toward no epoch, and is re-encrypted before its epoch is erased.
+// journal/unrecorded-shares.md has the rule for its deletion.
 
 func buildCopyPrefix(table byte, publicKey []byte) []byte {
 	return append([]byte{table, byte(len(publicKey))}, publicKey...)
@@ -46,30 +49,49 @@ func (s *Store) scanCopies(table byte, publicKey []byte, visit func(*Entry) erro
 	})
 }
 
-// PutUnrecorded stores an unrecorded share.
+// AddUnrecorded stores an unrecorded share, and replaces none. Two branches can close a reshare with the same session
+// ID at the same ledger index, so it may set entry.TranscriptDigest.
+func (t *Transaction) AddUnrecorded(entry *Entry) error {
+	existing, err := readOptional(t.batch, buildUnrecordedKey(entry))
+	if existing != nil {
+		digest := sha256.Sum256(entry.sealedShare)
+		entry.TranscriptDigest = digest[:]
+	}
+	t.PutUnrecorded(entry)
+	return err
+}
+
+// PutUnrecorded stores or replaces an unrecorded share.
 func (t *Transaction) PutUnrecorded(entry *Entry) {
 	t.batch.Set(buildUnrecordedKey(entry), wire.Encode(entry))
 	t.tables.hasUnrecorded = true
 }
 
-// DeleteEarlierUnrecorded drops the key's unrecorded shares below ledgerIndex, a lower bound of the index of its
-// current generation in the pinned ledger. That has reshared the key since, and a replay meets no pruned generation.
-func (s *Store) DeleteEarlierUnrecorded(t *Transaction, publicKey []byte, ledgerIndex uint64) error {
+// DeleteUnrecorded deletes the unrecorded shares of publicKey for which isRedundant returns true.
+func (s *Store) DeleteUnrecorded(t *Transaction, publicKey []byte, isRedundant func(*Entry) bool) error {
+	if !t.tables.hasUnrecorded {
+		return nil
+	}
 	return s.ScanUnrecorded(publicKey, func(entry *Entry) error {
-		if entry.LedgerIndex < ledgerIndex {
+		if isRedundant(entry) {
 			t.batch.Delete(buildUnrecordedKey(entry))
+			t.batch.Delete(buildCopyKey(prefixDetachedSuccessor, entry))
 		}
 		return nil
 	})
 }
 
-// deleteUnrecorded drops a key's unrecorded shares. Callers have seen the ledger's own generation deal a reshare.
-func (t *Transaction) deleteUnrecorded(publicKey []byte) error {
+// DeleteIfReshared deletes all unrecorded shares of publicKey if the pinned ledger's reshare at ledgerIndex follows the
+// last resort, or else the index of SetBaseline. A threshold of that ledger's holders has then dealt since the switch.
+func (t *Transaction) DeleteIfReshared(publicKey []byte, ledgerIndex uint64) error {
 	if !t.tables.hasUnrecorded {
 		return nil
 	}
+	if baseline, err := t.readBaseline(publicKey); err != nil || baseline == 0 || ledgerIndex <= baseline {
+		return err
+	}
 	var keys [][]byte
-	for _, table := range []byte{prefixUnrecorded, prefixDetachedRecovery} {
+	for _, table := range []byte{prefixUnrecorded, prefixDetachedRecovery, prefixDetachedSuccessor} {
 		prefix := buildCopyPrefix(table, publicKey)
 		if err := t.batch.Scan(prefix, kv.ComputePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
 			keys = append(keys, bytes.Clone(key))
@@ -107,22 +129,21 @@ func (s *Store) HasUnrecordedShares() bool {
 	return found || err != nil || s.HasDetachedRecoveries()
 }
 
-// SetRecordedIndex notes a lower bound of the ledger index of the current generation of a key that also has unrecorded
-// shares. An increase shows that the ledger's sharing was usable, so it drops them.
-func (t *Transaction) SetRecordedIndex(publicKey []byte, ledgerIndex uint64) error {
-	previous, err := readRecordedIndex(t.batch, publicKey)
-	if previous == 0 && err == nil {
-		previous, err = readRecordedIndex(t.batch, branchIndexKey)
-	}
-	switch {
-	case err != nil || ledgerIndex <= previous:
-		return err
-	case previous == 0: // The pinned ledger holds the generation that the restore returned to.
+// SetBaseline takes the place of a last resort's index if the switch had none, and has no effect after its first call
+// for publicKey. ledgerIndex is at least that of the key's current generation.
+func (t *Transaction) SetBaseline(publicKey []byte, ledgerIndex uint64) error {
+	baseline, err := t.readBaseline(publicKey)
+	if baseline == 0 && err == nil {
 		t.putRecordedIndex(publicKey, max(ledgerIndex+1, t.Progress.PinnedSize)-1)
-		return nil
 	}
-	t.putRecordedIndex(publicKey, ledgerIndex)
-	return t.deleteUnrecorded(publicKey)
+	return err
+}
+
+// readBaseline returns 0 if no reshare of publicKey is known to follow the switch.
+func (t *Transaction) readBaseline(publicKey []byte) (uint64, error) {
+	keyIndex, keyErr := readRecordedIndex(t.batch, publicKey)
+	branchIndex, err := readRecordedIndex(t.batch, branchIndexKey)
+	return cmp.Or(branchIndex, keyIndex), cmp.Or(keyErr, err)
 }
 
 func (t *Transaction) putRecordedIndex(publicKey []byte, ledgerIndex uint64) {

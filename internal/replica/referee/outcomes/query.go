@@ -48,7 +48,10 @@ func (o *server) answerQuery(from machine.Peer, query *message.CertifiedOutcomeQ
 				return nil, err
 			}
 			response := &message.CertifiedOutcomeResponse{QueryID: query.QueryID}
-			return response, cmp.Or(readClaim(&response.CertifiedOutcomes, view, log, outcome),
+			if 0 < query.ProvenIndex && query.ProvenIndex < log.GetSize() {
+				response.InclusionProof, err = log.ProveInclusion(query.ProvenIndex)
+			}
+			return response, cmp.Or(err, readClaim(&response.CertifiedOutcomes, view, log, outcome),
 				proveExtension(&response.CertifiedOutcomes, latest, log, query.PinnedSize))
 		}, func(response message.Message, err error) {
 			switch {
