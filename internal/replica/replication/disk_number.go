@@ -10,7 +10,7 @@ import (
 // A machine is replaced with an empty disk, so of two live processes the one with the later disk is the replacement,
 // even if the other has rejoined since. See journal/bugs/old-machine-displaces-its-replacement.md.
 
-// initialDiskNumber is that of a disk from the bundle, or from release 0.5.0 or earlier.
+// initialDiskNumber is that of a disk from the bundle.
 const initialDiskNumber = 1
 
 var diskNumberKey = []byte{'d'}
@@ -34,10 +34,9 @@ func (n *Node) computeDiskNumber() diskNumber {
 
 // recordDiskNumber precedes the change of rejoinNumber.
 func (n *Node) recordDiskNumber() {
-	if number := n.computeDiskNumber(); number != n.diskNumber {
-		n.diskNumber = number
-		n.log.queue.addMutation(func(writer kv.Writer) { writer.Set(diskNumberKey, wire.Encode(&number)) })
-	}
+	number := n.computeDiskNumber()
+	n.diskNumber = number
+	n.log.queue.addMutation(func(writer kv.Writer) { writer.Set(diskNumberKey, wire.Encode(&number)) })
 }
 
 // outranksClaim reports whether the local disk is of a later era than the claimant's, or else is later, or else has

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // moveReplica crashes the machine of id, and starts one with an empty disk.
@@ -182,6 +185,43 @@ func TestReplacementReturnsAfterItsOutage(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestReplacementFromTheReleaseWithoutDiskNumbersReturns(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	old := c.moveReplica(ids[2], 0)
+	c.waitForConvergence(ids...)
+	c.crashReplicas(old.id)
+	for _, r := range []*testReplica{old, c.getReplica(old.id)} {
+		batch := r.disk.log.NewBatch()
+		batch.Delete(diskNumberKey)
+		if err := batch.Commit(kv.Sync); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 2 { // The second start must not take the rejoin of the first for the disk number.
+		if old.node != nil {
+			old.node.Stop()
+		}
+		c.startOldMachine(old)
+		c.dialOldMachine(old, subtractElements(ids, ids[2:3])...)
+		c.clock.Advance(10 * time.Second)
+	}
+	c.requireReturnOfReplacement(old)
+}
+
+// Both processes have the same key and the same bytes, so nothing shows which one is wanted.
+func TestKnownIssueCloneOfARunningDiskDoesNotStopItsReplica(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	original := c.getReplica(ids[2])
+	clone := &testReplica{id: original.id, disk: original.disk.clone()}
+	c.startOldMachine(clone)
+	c.dialOldMachine(clone, subtractElements(ids, ids[2:3])...)
+	c.clock.Advance(10 * time.Second)
+	if (clone.failure == nil) == (original.failure == nil) {
+		t.Fatalf("the errors are %v and %v, expected exactly one", clone.failure, original.failure)
+	}
+	knownissue.Bug{Name: "clone-supersedes-its-original"}.ExpectFailure(t, func() error { return original.failure })
 }
 
 // Only the replacement holds the last command, because two of the three disks that stored it are rolled back. The
