@@ -41,7 +41,7 @@ The check after the election remains, and is what keeps replicas from answering.
 
 | run | result |
 |---|---|
-| 600 seeds of the simulation, with the outage in each that can have it | No violation |
+| 900 seeds of the simulation, with the outage in each that can have it | No violation |
 | 300 seeds of `TestRandomLongOutages`, with partitions and two old disks | No violation. If any response counts as a confirmation, 7 of 60 seeds fail |
 | Real processes, killed twice under 16 concurrent creates; three started again, on a loaded machine | Ready after 32 and 34 s, with all 387 acknowledged keys. The other two then rejoined |
 
