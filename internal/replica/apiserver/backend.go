@@ -16,7 +16,8 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-// Backend is the referee replica. Its methods are called concurrently, and return when ctx ends.
+// Backend is the referee replica. Its methods are called concurrently, and return when ctx ends. They
+// wait inside RunBlocking.
 type Backend interface {
 	// GetView returns the local ledger, which may be behind.
 	GetView() *ledger.View

@@ -45,15 +45,17 @@ func (t *enrollmentToken) isValid() bool { return t.leadership != nil && t.leade
 
 func (t *enrollmentToken) releaseLock() { <-t.semaphore }
 
-func (s *server) lockEnrollmentToken(ctx context.Context, tenant string) (*enrollmentToken, error) {
+func (s *server) lockEnrollmentToken(ctx context.Context, tenant string) (_ *enrollmentToken, err error) {
 	stored, _ := s.enrollmentTokens.LoadOrStore(tenant, &enrollmentToken{semaphore: make(chan struct{}, 1)})
 	token, _ := stored.(*enrollmentToken)
-	select {
-	case token.semaphore <- struct{}{}:
-		return token, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	RunBlocking(ctx, func() {
+		select {
+		case token.semaphore <- struct{}{}:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	})
+	return token, err
 }
 
 // issueEnrollmentToken returns the leader's token for the caller's tenant.
@@ -89,7 +91,7 @@ func (s *server) invalidateEnrollmentToken(ctx context.Context, cancellation *re
 		token.releaseLock()
 		// A pending enrollment is discarded even if the caller does not wait. The caller's own submission reports errors.
 		_, _ = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, cancellation)
-		if !eventloop.SleepUnlessDone(ctx, delay) {
+		if RunBlocking(ctx, func() { eventloop.SleepUnlessDone(ctx, delay) }); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if token, err = s.lockEnrollmentToken(ctx, tenant); err != nil {

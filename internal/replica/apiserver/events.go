@@ -82,7 +82,8 @@ func (s *server) ListEvents(
 // waitForEvent returns nil after timeout, or once the local ledger has an event from startIndex on.
 func (s *server) waitForEvent(ctx context.Context, tenant string, startIndex uint64, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		if !eventloop.SleepUnlessDone(ctx, min(eventPollInterval, time.Until(deadline))) {
+		RunBlocking(ctx, func() { eventloop.SleepUnlessDone(ctx, min(eventPollInterval, time.Until(deadline))) })
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		indices, nextIndex, err := s.Backend.GetView().ListVaultEventIndices(tenant, startIndex, 1)

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
@@ -96,11 +97,9 @@ func serveOnLeader[Request, Response any](
 		if time.Until(deadline) < leaderPollInterval {
 			return response, s.newQuorumRefusal(err)
 		}
-		select {
-		case <-ctx.Done():
+		RunBlocking(ctx, func() { eventloop.SleepUnlessDone(leadership, leaderPollInterval) })
+		if ctx.Err() != nil {
 			return response, ctx.Err()
-		case <-leadership.Done():
-		case <-time.After(leaderPollInterval):
 		}
 	}
 }
@@ -127,7 +126,11 @@ func forwardRequest[Request, Response any](
 	defer context.AfterFunc(leadership, cancel)()
 	outgoing, call := connect.NewClientContext(outgoing)
 	call.RequestHeader().Set(callerHeader, getCaller(ctx).key.String())
-	if response, err = method(link.Service, outgoing, request); err == nil {
+	RunBlocking(ctx, func() {
+		defer s.forwardSlots.acquireSlots(outgoing, 1).releaseSlots()
+		response, err = method(link.Service, outgoing, request)
+	})
+	if err == nil {
 		return response, nil
 	}
 	refused := apilink.ParseRefusal(err)

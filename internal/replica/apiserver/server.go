@@ -73,6 +73,7 @@ type Options struct {
 
 // server implements keyforgev1.KeyforgeServiceHandler.
 type server struct {
+	workBounds
 	Options
 	identity     *identity.Identity
 	ownIndex     int
@@ -122,6 +123,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		s.Authority = protocol.NewAuthorityTracker(options.Genesis)
 	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
+	s.workBounds = newWorkBounds()
+	s.Backend = boundedBackend{options.Backend, s.peerSlots}
 	s.refusals = newRefusalLog(options.Logger, options.Metrics)
 	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals, options.HostMemory)
 	if options.GetConnectionLimit != nil {
@@ -137,6 +140,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	routes := http.NewServeMux()
 	path, service := keyforgev1.NewKeyforgeServiceHandler(s,
 		connect.WithInterceptors(errorInterceptor{s}, requestChecker{}, memoryInterceptor{s},
+			slotInterceptor{s.processorSlots},
 			outputGate{s}, refusalConfirmer{s}, reauthenticator{s}),
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCodec(requestCodec{apilink.BinaryCodec{}}), connect.WithCodec(requestCodec{jsonCodec{"json"}}),

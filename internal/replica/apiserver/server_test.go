@@ -98,7 +98,7 @@ func (b fixtureBackend) WaitForReadBarrier(ctx context.Context) error {
 }
 
 func (fixtureBackend) WaitForVerdict(ctx context.Context, _ uint64) error {
-	<-ctx.Done()
+	apiserver.RunBlocking(ctx, func() { <-ctx.Done() })
 	return ctx.Err()
 }
 

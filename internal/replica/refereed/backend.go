@@ -38,6 +38,8 @@ type backend struct {
 	leaderMutex   sync.Mutex
 	leadership    context.Context
 	endLeadership context.CancelFunc
+	// statusMutex lets only one GetStatus wait for the loop, because each visits every operator there.
+	statusMutex sync.Mutex
 }
 
 func (b *backend) setLeadership(leadership replication.Leadership) {
@@ -74,15 +76,25 @@ func waitForResult[T any](
 	if !loop.Do(func() { cancel = start(func(value T, err error) { results <- result{value, err} }) }) {
 		return zero, errStopping
 	}
-	select {
-	case r := <-results:
+	if len(results) > 0 {
+		r := <-results
 		return r.value, r.err
-	case <-ctx.Done():
-		if cancel != nil {
-			loop.Do(cancel)
+	}
+	var r *result
+	apiserver.RunBlocking(ctx, func() {
+		select {
+		case received := <-results:
+			r = &received
+		case <-ctx.Done():
 		}
+	})
+	if r == nil && cancel != nil {
+		loop.Do(cancel)
+	}
+	if r == nil || errors.Is(ctx.Err(), context.Canceled) { // The caller may have left during the wait for a slot.
 		return zero, ctx.Err()
 	}
+	return r.value, r.err
 }
 
 func (b *backend) waitForCompletion(ctx context.Context, start func(done func(error)) (cancel func())) error {
@@ -113,6 +125,8 @@ func (b *backend) WaitForVerdict(ctx context.Context, afterIndex uint64) error {
 }
 
 func (b *backend) GetStatus() *status.Replica {
+	b.statusMutex.Lock()
+	defer b.statusMutex.Unlock()
 	replica := new(status.Replica)
 	b.loop.Do(func() { replica = b.node.GetStatus() })
 	return replica

@@ -1,0 +1,86 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+)
+
+const peerWorkDuration = 100 * time.Millisecond
+
+// workingBackend counts the work of other nodes, which continues after its caller has left.
+type workingBackend struct {
+	Backend
+	runningCount atomic.Int32
+}
+
+func (b *workingBackend) runWork(ctx context.Context) error {
+	b.runningCount.Add(1)
+	time.AfterFunc(peerWorkDuration-1, func() { b.runningCount.Add(-1) })
+	eventloop.SleepUnlessDone(ctx, peerWorkDuration)
+	return ctx.Err()
+}
+
+func (b *workingBackend) SubmitTenantRecord(ctx context.Context, _ signature.PublicKey, _ record.Body) (uint64, error) {
+	return 0, b.runWork(ctx)
+}
+
+func (b *workingBackend) RedrawKey(ctx context.Context, _ *record.RequestRedraw) error {
+	return b.runWork(ctx)
+}
+
+func (b *workingBackend) ApproveOwners(
+	ctx context.Context, _ signature.PublicKey, _ []string,
+) ([][]protocol.Approval, error) {
+	return nil, b.runWork(ctx)
+}
+
+func TestWorkOfOtherNodesIsBoundedOverAllTenants(t *testing.T) {
+	for expectedCount, call := range map[int32]func(context.Context, Backend) error{
+		64: func(ctx context.Context, b Backend) error {
+			_, err := b.SubmitTenantRecord(ctx, signature.PublicKey{}, nil)
+			return err
+		},
+		512: func(ctx context.Context, b Backend) error { return b.RedrawKey(ctx, nil) },
+		8: func(ctx context.Context, b Backend) error {
+			_, err := b.ApproveOwners(ctx, signature.PublicKey{}, make([]string, 64))
+			return err
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			working := new(workingBackend)
+			bounded := boundedBackend{working, newWorkBounds().peerSlots}
+			var calls sync.WaitGroup
+			startCalls := func(ctx context.Context, expectedErr error) {
+				for index := range 1000 {
+					calls.Go(func() {
+						if err := call(newCallContext(ctx, fmt.Sprint(index%100)), bounded); !errors.Is(err, expectedErr) {
+							t.Errorf("the call returned %v, expected %v", err, expectedErr)
+						}
+					})
+				}
+				synctest.Wait()
+				if count := working.runningCount.Load(); count != expectedCount {
+					t.Errorf("the work of %d calls runs, expected %d", count, expectedCount)
+				}
+			}
+			canceled, cancel := context.WithCancel(t.Context())
+			startCalls(canceled, context.Canceled)
+			cancel()
+			calls.Wait()
+			startCalls(t.Context(), nil) // The work of the canceled calls keeps its slots.
+			calls.Wait()
+			time.Sleep(maxPeerSlotDuration)
+		})
+	}
+}
