@@ -16,6 +16,8 @@ Slow commits raise the limit up to tenfold. Both rules that lower it again neede
 
 The controller remembers slow commits, and the limit before them, until a commit is fast. A base that a probe has measured meanwhile then counts as that of a jump.
 
+The test also showed a second fault, in one of three seeds. A stall lowers the rate with which the next probe compares its own, so the probe took the slow disks for a queue, and lowered the limit to a sixth. A probe that finds 0.8 to 1.35 times the slow commits' base now lowers nothing. The goodput of the 30 s after the stall is 0.59 instead of 0.41 (`TestProbeAfterAStallDoesNotTakeSlowDisksForAQueue`).
+
 ## Test
 
 `TestEndOfSlowDisksAfterAProbeLeavesNoLongQueue`. From 5 to 10 s after the fault, its p99 is 2.8 to 3.7 s without the fix, and 0.6 s with it. The model does not make a key dearer in a long queue, so it shows the queue and not the loss of rate.
@@ -26,5 +28,4 @@ Slow disks that outlast a probe keep the lower limit above 80% utilization, as t
 
 ## What remains
 
-- In one of three seeds, the probe after a stall took the slow disks for a queue, and lowered the limit to a sixth. The goodput of the next 15 s was 0.19 instead of 0.65. That may be why one run kept only 33% of its rate.
-- A new leader inherits the raised limit, but not the memory of the slow commits.
+A new leader inherits the raised limit, but not the memory of the slow commits (`TestKnownIssueNewLeaderKeepsTheLimitOfSlowDisks`, with a p99 of 1.5 s). Deriving an earlier limit at its first jump changed nothing in the model, where the successor is probably too busy to detect one.

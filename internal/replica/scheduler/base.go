@@ -265,8 +265,8 @@ func (e *baseEstimator) isProbeDue(capacity float64) bool {
 }
 
 // advanceProbe returns the factor by which the limit must change. That is below 1 if the probe has ended with s, and
-// has found late work that still queues.
-func (e *baseEstimator) advanceProbe(s sample, capacity float64) (factor float64) {
+// has found late work that still queues. slowBaseLateness is that of the jump.
+func (e *baseEstimator) advanceProbe(s sample, capacity, slowBaseLateness float64) (factor float64) {
 	p := e.probe
 	if s.phase != e.phase {
 		return 1
@@ -279,7 +279,9 @@ func (e *baseEstimator) advanceProbe(s sample, capacity float64) (factor float64
 	e.phase++
 	completed := e.recent.completed
 	hasQueueingTail := lateness > max(jumpFactor*e.getGoal(), queueFactor*completed.first) && capacity > InitialLimit/2
-	hasSameRate := capacity/lateness > minQueueingRate*p.startRate
+	// A stall lowers startRate. Slow commits that take as long at half of the load are no queue.
+	isCommitDelay := lateness > changeFactor*slowBaseLateness && lateness < queueFactor*slowBaseLateness
+	hasSameRate := capacity/lateness > minQueueingRate*p.startRate && !isCommitDelay
 	if lateness > e.getLeastGoal() && hasSameRate && capacity > MinLimit/2 || hasQueueingTail {
 		// If the lateness does not follow the load, another probe corrects this base.
 		divisor := min(lateness/e.getLeastGoal(), maxQueueingDivisor)

@@ -84,7 +84,7 @@ func (c *controller) addSample(s sample) {
 	lateness := c.recordSample(s, capacity)
 	switch {
 	case c.probe != nil:
-		if factor := c.advanceProbe(s, capacity); factor < 1 {
+		if factor := c.advanceProbe(s, capacity, c.jump.slowBaseLateness); factor < 1 {
 			c.setLimit(c.limit * factor)
 			c.base.load = c.getCapacity()
 		}

@@ -370,3 +370,17 @@ func TestWorstCostDoesNotKeepTheLimitLow(t *testing.T) {
 		}
 	}
 }
+
+// At fixed limits of 32, 64, 96 and 128, this model issues 58, 94, 103 and 101 keys a second, and worst-cost on real
+// processes 57, 98, 107 and 108.
+func TestKnownIssueWorstCostDelaysASmallTenant(t *testing.T) {
+	w := newWorkload(32, job{sessionCost, 290 * time.Millisecond, 430 * time.Millisecond})
+	w.hiddenPercent, w.speedSpread = 16, 0.2
+	w = w.addSource(source{job: w.sources[0].job, flow: "small", rate: 4})
+	knownissue.Bug{Name: "worst-cost-delays-a-small-tenant"}.ExpectFailure(t, func() error {
+		if p99 := findP99(newModel(0).runWorkload(w, 30*time.Second).latencies["small"]); p99 > time.Second {
+			return fmt.Errorf("the small tenant's p99 is %v, expected at most 1s", p99)
+		}
+		return nil
+	})
+}
