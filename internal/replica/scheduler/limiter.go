@@ -22,6 +22,8 @@ const (
 
 // Cost describes one class of work. Classes get equal shares of the limit, whatever their numbers of flows.
 type Cost struct {
+	// Class distinguishes classes whose other fields are equal.
+	Class string
 	// Weight is the CPU time per second of the work, relative to that of a session.
 	Weight int
 	// Target is the duration that the work may take on a saturated local network. A short one makes a class fill only

@@ -27,7 +27,7 @@ const (
 )
 
 // jobCost covers the commit, its certification and two signing rounds.
-var jobCost = scheduler.Cost{Weight: 1, Target: 400 * time.Millisecond}
+var jobCost = scheduler.Cost{Class: "signatures", Weight: 1, Target: 400 * time.Millisecond}
 
 // ecdsaJobCost is that of about 0.9 s of CPU time.
 var ecdsaJobCost = scheduler.Cost{Weight: 4, Target: time.Second}
