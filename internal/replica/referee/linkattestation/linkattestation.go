@@ -21,6 +21,9 @@ const (
 	queryInterval = 200 * time.Millisecond
 	// roundTimeout limits the wait for operators that are disconnected, slow, or lack the link.
 	roundTimeout = 2 * time.Second
+	// maxNewRoundCount bounds the rounds of all tenants that have neither ended nor repeated their query. Counting the
+	// older ones would let silent operators delay a replacement by roundTimeout for every 16 other tenants.
+	maxNewRoundCount = 16
 )
 
 // Requested is the event that asks for attestations of the highest link of Tenant.
@@ -61,6 +64,8 @@ type round struct {
 	timer    eventloop.Timer
 	// hasApprovers makes the round wait for disconnected operators too, because the client needs nearly all.
 	hasApprovers bool
+	// isNew is set while the round counts toward maxNewRoundCount.
+	isNew bool
 }
 
 type collector struct {
@@ -68,8 +73,11 @@ type collector struct {
 	machine.Reader[Ledger]
 	// rounds is indexed by LinkQuery.NonceRoot.
 	rounds map[protocol.Digest]*round
-	// queued has an entry from the start of a tenant's round until queryInterval after its end.
+	// queued has an entry from a tenant's first request until queryInterval after the end of its round.
 	queued map[string][]Requested
+	// waitingTenants lists those whose next round waits for newRoundCount to fall.
+	waitingTenants []string
+	newRoundCount  int
 }
 
 // Start starts the machine of every replica.
@@ -80,25 +88,47 @@ func Start(scope *machine.Scope) {
 		queued, isBusy := c.queued[request.Tenant]
 		c.queued[request.Tenant] = append(queued, request)
 		if !isBusy {
-			c.startRound(request.Tenant)
+			c.enqueueRound(request.Tenant)
 		}
 	})
 	machine.HandleMessage(scope, machine.RoleOperator, c.handleAttestation)
 }
 
-func (c *collector) startRound(tenant string) {
-	r := &round{requests: c.queued[tenant], deadline: c.Now() + roundTimeout,
-		signatures: make(map[signature.PublicKey]signature.Signature), awaited: make(map[signature.PublicKey]bool)}
-	if len(r.requests) == 0 {
+func (c *collector) enqueueRound(tenant string) {
+	if len(c.queued[tenant]) == 0 {
 		delete(c.queued, tenant)
 		return
 	}
+	c.waitingTenants = append(c.waitingTenants, tenant)
+	c.startWaitingRounds()
+}
+
+func (c *collector) startWaitingRounds() {
+	for c.newRoundCount < maxNewRoundCount && len(c.waitingTenants) > 0 {
+		tenant := c.waitingTenants[0]
+		c.waitingTenants = c.waitingTenants[1:]
+		c.startRound(tenant)
+	}
+}
+
+func (c *collector) releaseNewRound(r *round) {
+	if r.isNew {
+		r.isNew = false
+		c.newRoundCount--
+		c.startWaitingRounds()
+	}
+}
+
+func (c *collector) startRound(tenant string) {
+	r := &round{requests: c.queued[tenant], deadline: c.Now() + roundTimeout,
+		signatures: make(map[signature.PublicKey]signature.Signature), awaited: make(map[signature.PublicKey]bool)}
 	c.queued[tenant] = nil
 	if err := c.prepareQuery(tenant, r); err != nil {
 		c.respondToRequests(r, err)
 		return
 	}
-	c.rounds[r.query.NonceRoot] = r
+	c.rounds[r.query.NonceRoot], r.isNew = r, true
+	c.newRoundCount++
 	c.sendQueries(r, r.query)
 }
 
@@ -148,7 +178,10 @@ func (c *collector) sendQueries(r *round, query *message.LinkQuery) {
 			c.Send(operator, query)
 		}
 	}
-	r.timer = c.Schedule(queryInterval, func() { c.sendQueries(r, r.repeatedQuery) })
+	r.timer = c.Schedule(queryInterval, func() {
+		c.sendQueries(r, r.repeatedQuery)
+		c.releaseNewRound(r)
+	})
 }
 
 func (c *collector) listUnattestedOperators(r *round) (keys []signature.PublicKey) {
@@ -177,6 +210,7 @@ func (c *collector) finishRound(r *round) {
 	eventloop.StopTimer(r.timer)
 	delete(c.rounds, r.query.NonceRoot)
 	c.respondToRequests(r, nil)
+	c.releaseNewRound(r)
 }
 
 func (c *collector) respondToRequests(r *round, err error) {
@@ -188,5 +222,5 @@ func (c *collector) respondToRequests(r *round, err error) {
 		c.Defer(func() { request.Done(result, err) })
 	}
 	tenant := r.requests[0].Tenant
-	c.Schedule(queryInterval, func() { c.startRound(tenant) })
+	c.Schedule(queryInterval, func() { c.enqueueRound(tenant) })
 }
