@@ -223,6 +223,7 @@ func New(settings Config) (*Client, error) {
 			Address:      endpoint,
 			TLS:          client.replicas.certificates.NewReplicaClientConfig(client.authority),
 			Certificates: client.replicas.certificates,
+			CallerKey:    tenant.key,
 			Authority:    client.authority,
 			Dial:         settings.DialContext,
 		})

@@ -20,6 +20,7 @@ import (
 	"connectrpc.com/connect"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/network/netdial"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -67,6 +68,8 @@ type Options struct {
 	TLS *tls.Config
 	// Certificates, if set, is the source of the certificate in TLS. No timeout of a dial includes the wait for it.
 	Certificates *identity.CertificateSource
+	// CallerKey, unless it is zero, is the key of that certificate. The link then offers its FormatCallerProtocol.
+	CallerKey signature.PublicKey
 	// Authority, if set, learns the changes that responses carry. The link then refuses replaced keys.
 	Authority *protocol.AuthorityTracker
 	// Dial is optional.
@@ -110,6 +113,9 @@ func New(options Options) *Link {
 	verifyConnection := options.TLS.VerifyConnection
 	options.TLS = options.TLS.Clone()
 	options.TLS.NextProtos = []string{"h2"}
+	if options.CallerKey != (signature.PublicKey{}) {
+		options.TLS.NextProtos = append(options.TLS.NextProtos, FormatCallerProtocol(options.CallerKey))
+	}
 	options.TLS.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verifyConnection(state); err != nil {
 			if options.Authority != nil && hasReplacedKey(options.Authority.GetAuthority(), state) {

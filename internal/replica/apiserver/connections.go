@@ -31,6 +31,8 @@ type connectionTable struct {
 	refusals          *refusalLog
 	handshakeLimiters *lru.Cache[string, *rate.Limiter] // By source.
 	getLimit          func() int
+	// callers is nil if no caller has handshakes of its own.
+	callers *callerHandshakes
 
 	mutex   sync.Mutex
 	entries map[net.Conn]*connectionEntry
@@ -40,7 +42,7 @@ type connectionTable struct {
 
 type connectionEntry struct {
 	connection *tls.Conn
-	// owner is the caller or, until a request has authenticated, the source.
+	// owner is the caller or, until a request has authenticated, the source or the caller that the handshake names.
 	owner   string
 	element *list.Element
 	// authenticationTimer closes the connection of an unknown peer. TLS accepts any self-signed certificate.
@@ -106,6 +108,10 @@ func (t *connectionTable) handleStateChange(connection net.Conn, state http.Conn
 
 // delayHandshake is a tls.Config.GetConfigForClient, which runs before any public-key operation.
 func (t *connectionTable) delayHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if name, isAdmitted := t.callers.admitHandshake(hello.SupportedProtos); isAdmitted {
+		t.moveEntry(hello.Context(), name) // A flood from its source must not displace it either.
+		return nil, nil
+	}
 	return nil, t.waitForHandshakeToken(hello.Context(), hello.Conn)
 }
 
@@ -121,6 +127,17 @@ func (t *connectionTable) waitForHandshakeToken(ctx context.Context, connection 
 		return fmt.Errorf("%s exceeds %d handshakes per second", source, handshakeRate)
 	}
 	return nil
+}
+
+// moveEntry changes the owner of a connection that has not authenticated.
+func (t *connectionTable) moveEntry(ctx context.Context, owner string) {
+	entry := ctx.Value(connectionKey{}).(*connectionEntry)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry.element != nil {
+		t.unlinkEntry(entry)
+		t.linkEntry(entry, owner)
+	}
 }
 
 // recordUse charges the connection of an authenticated request to owner.

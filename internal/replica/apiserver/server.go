@@ -127,6 +127,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	s.Backend = boundedBackend{options.Backend, s.peerSlots}
 	s.refusals = newRefusalLog(options.Logger, options.Metrics)
 	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals, options.HostMemory)
+	s.connections.callers = &callerHandshakes{getView: s.Backend.GetView}
 	if options.GetConnectionLimit != nil {
 		s.connections.getLimit = options.GetConnectionLimit
 	}
