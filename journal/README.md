@@ -163,6 +163,7 @@ Each file records one design decision: the problem, the options with their figur
 | [hedging](hedging.md) | Leaving a failed replica | |
 | [stream-resumption](stream-resumption.md) | Transfers on slow links | |
 | [api-fairness](api-fairness.md) | Isolating callers | |
+| [work-bounds](work-bounds.md) | What makes other nodes work, and its bounds over all tenants | |
 | [bulk-creation](bulk-creation.md) | Creating 100,000 keys | |
 | [ambiguous-input](ambiguous-input.md) | Ambiguous and oversize input | |
 | [truthful-commands](truthful-commands.md) | Exit statuses, secrets in errors, curves in files | |

@@ -37,6 +37,8 @@ The limit stayed at 34. The model has no cost per refused or canceled request, s
 
 `TestCreatesWithoutACallerDisplaceNoOthers` is the former expected failure, and now requires 90% instead of half. `TestOverloadServesCallersBeforeTheirTimeoutsAndStarvesNone` mixes two timeouts with callers that have none. `TestSuspendedPermitYieldsItsTurnAndKeepsItsPosition` covers the retry.
 
+On real processes with six cores, 1,000 callers of one tenant with a timeout of 3 s got 1,967 keys in 23 s, and 197 without the fix (one run each).
+
 ## Cost
 
 The first callers that time out still waste about one duration of their tenant's starts. A request that is passed over waits up to two durations and 1 s longer per distinct timeout, and can miss a timeout that it would just have met. A queued create whose caller leaves no longer gets a key by itself.
