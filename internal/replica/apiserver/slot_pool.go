@@ -65,6 +65,9 @@ func (c *slotCall) requestSlots(isContinuing bool) (granted <-chan struct{}) {
 	p := c.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if c.isHolder { // An inner RunBlocking has returned.
+		return nil
+	}
 	if p.usedCount < p.slotCount {
 		p.addHolder(c)
 		return nil
