@@ -21,7 +21,18 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
-var lifecycleSeedCount = flag.Uint64("lifecycle-seeds", 3, "the number of seeds of each random lifecycle test")
+var lifecycleSeedCount = flag.Uint64("lifecycle-seeds", 0, "the number of further seeds of each random lifecycle test")
+
+// listLifecycleSeeds returns regressionSeeds, which have shown bugs, and those of lifecycleSeedCount.
+func listLifecycleSeeds(regressionSeeds ...uint64) []uint64 {
+	seeds := slices.Clone(regressionSeeds)
+	for seed := range *lifecycleSeedCount {
+		if !slices.Contains(regressionSeeds, seed) {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
 
 // lifecycle is a cluster that prunes at once, and every key and backup of any of its branches.
 type lifecycle struct {
@@ -188,7 +199,7 @@ func TestResetDropsTheFirstGenerationAfterThePruningOfTheSecond(t *testing.T) {
 }
 
 func TestRandomLastResortsLeaveEveryKeyExportable(t *testing.T) {
-	for seed := range *lifecycleSeedCount {
+	for _, seed := range listLifecycleSeeds(15, 16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			l := startLifecycle(t, seed)
 			l.backups = append(l.backups, l.EncodeBackup())
@@ -209,7 +220,7 @@ func TestRandomLastResortsLeaveEveryKeyExportable(t *testing.T) {
 }
 
 func TestRandomLastResortsWithoutLostSessionsLeaveNoUnrecordedShares(t *testing.T) {
-	for seed := range *lifecycleSeedCount {
+	for _, seed := range listLifecycleSeeds(5, 10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			l := startLifecycle(t, seed)
 			l.addKey()
