@@ -883,7 +883,6 @@ Two gaps remain. Neither was reproduced:
 Models that had not written the changes read the tests that the fixes changed. They found these weaker than the fixed behavior allows, and they are not restored yet:
 
 - `TestLostMachinesDoNotStopReplicasThatAwaitTheirRecovery` omits a surviving disk beside its own clone, which [still exits](bugs/old-machine-displaces-its-replacement.md#what-remains).
-- `TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` sends no pinned size, and so misses the action that a pinned operator also receives.
 - The ported scripts for the witness set exercise the pause of losses, and not the filling of the set.
 
 Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes of the upgrade and the key file changed.

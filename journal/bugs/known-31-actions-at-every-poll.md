@@ -18,7 +18,7 @@ It remembers the last eight.
 
 ## Test
 
-`TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` counts ten messages without the fix, and two with it.
+`TestOperatorThatRunsTwiceGetsTheActionsOncePerStream` counts ten messages without the fix, and two with it. Streams with a pinned checkpoint also receive the last resort before their first batch, which makes four.
 
 ## Cost
 
