@@ -1,4 +1,4 @@
-# A witnessed admission blocks the upgrade of a stuck cluster (open)
+# A witnessed admission blocks the upgrade of a stuck cluster
 
 ## Found by
 
@@ -10,12 +10,16 @@ A model that tested the upgrade from 0.5.0 on real processes.
 
 ## Cause
 
-`checkAdmissions` infers the last witnessed admission from the highest ID among the members of witnessed sets. An operator that has never been a witness is in none of them, and takes the absent member's place in the selection's set. By reading, the limit of 63 members has the same effect.
+`checkAdmissions` inferred the last witnessed admission from the highest ID among the members of witnessed sets. An operator that has never been a witness is in none of them, and takes the absent member's place in the selection's set. By reading, the limit of 63 members has the same effect.
 
-## Why it is open
+## Fix
 
-There was no time for a fix, and none was attempted. It would compare the ledger index of the admission with the witnessed size.
+It counts the admissions from the witnessed size on, in the index of the records that operators copy. IDs follow the order of the admissions, so exactly that many of the highest IDs are not witnessed.
 
 ## Test
 
-`TestKnownIssueWitnessedAdmissionBlocksTheSelection` is an expected failure.
+`TestWitnessedAdmissionDoesNotBlockTheSelection` was the expected failure, and now also selects the version and issues a key. `TestSelectionWaitsForAnAdmissionThatASmallSetHasNotWitnessed` still shows the refusal.
+
+## Cost
+
+While a small set has unwitnessed entries, each update of a replica's condition reads the administrative and credential records among them.

@@ -15,6 +15,7 @@ import (
 // Ledger lists the queries of *ledger.View that this package makes.
 type Ledger interface {
 	ComputePrefixCheckpoint(size uint64) (*record.Checkpoint, error)
+	CountAdmissionsFrom(startIndex uint64) (int, error)
 	FindEncodedRecoveryData(issueIndex uint64) ([]byte, error)
 	GetAuthority() *protocol.Authority
 	GetBackupSize() (uint64, error)

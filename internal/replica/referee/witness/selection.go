@@ -52,15 +52,15 @@ func (w *writer) checkAdmissions(replacement *witnessSet) *refusal.Error {
 	if w.witnessed.Size == view.GetSize() || !slices.ContainsFunc(w.listSets(), w.isSmallSet) {
 		return nil
 	}
-	knownID := protocol.OperatorID(len(view.GetAuthority().Genesis.Operators) - 1)
-	for _, set := range view.ListOriginalWitnessSets(0) {
-		if set.StartIndex <= w.witnessed.Size {
-			knownID = max(knownID, slices.Max(set.Members))
-		}
+	admissionCount, err := view.CountAdmissionsFrom(max(w.witnessed.Size, view.GetWitnessBaseSize()))
+	if err != nil {
+		w.ReportFailure(err)
+		return errUnchecked
 	}
+	witnessedCount := len(view.GetRegistry().Operators) - admissionCount
 	for _, id := range replacement.members {
-		if operator := view.GetRegistry().Operators[id]; id > knownID && !operator.IsRemoved() {
-			return refusal.New(refusal.NoQuorum, "the admission of %s is not known to be witnessed, so start the "+
+		if operator := view.GetRegistry().Operators[id]; int(id) >= witnessedCount && !operator.IsRemoved() {
+			return refusal.New(refusal.NoQuorum, "the admission of %s is not witnessed, so start the "+
 				"witnesses that `keyforge status` lists, or else follow disaster-recovery.md", operator.Name)
 		}
 	}

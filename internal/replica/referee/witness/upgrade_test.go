@@ -15,7 +15,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func startVersion6Cluster(t *testing.T) *refereetest.Cluster {
@@ -144,7 +143,7 @@ func TestSmallSetAndEmptyStoresConfirmNoLedgerThatAwaitsTheUpgrade(t *testing.T)
 }
 
 // The admitted operator shares the failure domain of operator 3, so it is no witness until that operator is lost.
-func TestKnownIssueWitnessedAdmissionBlocksTheSelection(t *testing.T) {
+func TestWitnessedAdmissionDoesNotBlockTheSelection(t *testing.T) {
 	const name = "admitted"
 	c := startVersion6Cluster(t)
 	admit := &record.Admit{Admission: ledgertest.NewAdmission(c.Genesis, name, c.Genesis.Operators[3].FailureDomain)}
@@ -160,13 +159,10 @@ func TestKnownIssueWitnessedAdmissionBlocksTheSelection(t *testing.T) {
 	}
 	commitOutage(c)
 	c.Loop.Advance(5 * time.Second)
-	knownissue.Bug{Name: "witnessed-admission-blocks-the-upgrade"}.ExpectFailure(t, func() error {
-		err := c.Leader.CheckSelectionConditions(true)
-		if err != nil && !strings.Contains(err.Error(), "the admission of "+name) {
-			t.Fatalf("the refusal is %q, expected it to name the admission", err)
-		}
-		return err
-	})
+	if members := c.Leader.GetView().SelectFullWitnessSet(); !slices.Contains(members, 4) {
+		t.Fatalf("the selection's witnesses are %v, expected operator 4 among them", members)
+	}
+	selectVersion7(c)
 }
 
 func TestRestoreEndsInASmallSetThatThePoolHasNotReplaced(t *testing.T) {
