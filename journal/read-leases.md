@@ -37,7 +37,7 @@ The first plan put the check into the read barrier. That misses a repeated write
 
 ## Cost
 
-Reads stop 5 to 10 s into an outage of more than n − W witnesses. A recovery serves no earlier than 11 s after its fence, plus up to 1 s for the next resend. A witness that gets a new store in a recovered cluster stores nothing for 11 s.
+Reads stop 5 to 10 s into an outage of more than n − W witnesses. A recovery serves no earlier than 11 s after its fence, plus up to 1 s for the next resend. A witness that gets a new store in a recovered cluster stored nothing for 11 s, which [stalled writes](bugs/admissions-after-a-recovery-stall-writes.md).
 
 ## What remains
 

@@ -55,6 +55,8 @@ type Witness struct {
 	reads      []pendingRead
 	// leaseWaitEnd is when the read leases have expired that reports of terms before accepted.term can have granted.
 	leaseWaitEnd time.Duration
+	// certifiedTerm is the highest argument of RaiseTerm.
+	certifiedTerm uint64
 }
 
 // Status describes a witness's store.
@@ -122,8 +124,9 @@ func (w *Witness) HandleConnect(replica int) {
 	w.requestLedgerSize(replica)
 }
 
-// RaiseTerm has the effect of a fence. term must be that of a verified recovery.
+// RaiseTerm has the effect of a fence. term must be that of a certified recovery.
 func (w *Witness) RaiseTerm(term uint64) {
+	w.certifiedTerm = max(w.certifiedTerm, term)
 	w.acceptTerm(term)
 	w.startOperation()
 }
@@ -146,9 +149,9 @@ func (w *Witness) acceptTerm(term uint64) {
 }
 
 // isAwaitingLeases reports whether replicas of an earlier term may still serve reads. A head shows that an earlier
-// process has completed the wait.
+// process has completed the wait, and a certified recovery that a quorum of witnesses has.
 func (w *Witness) isAwaitingLeases() bool {
-	return w.accepted.head.Size == 0 && w.options.Loop.Now() < w.leaseWaitEnd
+	return w.accepted.head.Size == 0 && w.accepted.term > w.certifiedTerm && w.options.Loop.Now() < w.leaseWaitEnd
 }
 
 // reportHead sends nothing before the store has been read, because too low a head can vouch for a stale replica.

@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 func TestRestoredEntriesAreWitnessedAgainBeforeReplicasServe(t *testing.T) {
@@ -75,4 +77,35 @@ func TestPendingSegmentsAreSignedAgainAfterTheLeadersKeyIsReplaced(t *testing.T)
 	}
 	f.WaitForLeader()
 	f.requireCertification(f.Replicas...)
+}
+
+func TestAdmissionsAfterARecoveryDoNotStallWrites(t *testing.T) {
+	for name, recoverLedger := range map[string]func(*refereetest.Cluster){
+		"without a loss": func(c *refereetest.Cluster) { c.RecoverWithoutLoss(c.TakeBackup()) },
+		"last resort":    func(c *refereetest.Cluster) { c.RestoreBackup(c.TakeBackup()); c.AcceptLoss() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := refereetest.StartCluster(t, refereetest.Options{})
+			recoverLedger(c)
+			c.Loop.Advance(time.Minute)
+			var names []string
+			for index := range 8 {
+				names = append(names, fmt.Sprint("admitted-", index))
+				admit := &record.Admit{Admission: ledgertest.NewAdmission(c.Genesis, names[index], names[index])}
+				commitBody(c, admit.ProveTicket(c.Genesis.ClusterID, c.KeyFiles[c.Leader.GetStatus().Name].DeriveVRFKey()))
+			}
+			c.Loop.Advance(time.Second)
+			for _, name := range names {
+				c.StartOperator(name)
+			}
+			c.WaitUntil("the admitted operators are witnesses", 5*time.Second, func() bool {
+				return len(c.Leader.GetView().GetWitnessSet().Members) == len(c.Operators)
+			})
+			c.RequireSuccess(c.WaitForCall(c.StartCreate(c.Leader, "vault"), 3*time.Second))
+			size := c.Leader.GetView().Size
+			c.WaitUntil("the key is witnessed", 3*time.Second, func() bool {
+				return c.Leader.GetStatus().Witnessing.WitnessedSize >= size
+			})
+		})
+	}
 }
