@@ -21,11 +21,17 @@ const (
 	chunkSize       = 8 << 20
 )
 
-// UseHugePagesUnderLoad asks the kernel to back the heap with huge pages while the process is busy, which many
-// distributions do only on request. Later calls have no effect.
-var UseHugePagesUnderLoad = sync.OnceFunc(func() {
-	WatchAllocationRate(reviewInterval, new(hugePageAdvisor).handleRate)
-})
+// policyChoice lets only the first call of UseHugePages or UseHugePagesUnderLoad have an effect.
+var policyChoice sync.Once
+
+// UseHugePages asks the kernel to back the heap with huge pages, which many distributions do only on request. Call it
+// before the heap grows.
+func UseHugePages() { policyChoice.Do(func() { new(hugePageAdvisor).setBusy(true) }) }
+
+// UseHugePagesUnderLoad is UseHugePages for the times at which the process is busy.
+func UseHugePagesUnderLoad() {
+	policyChoice.Do(func() { WatchAllocationRate(reviewInterval, new(hugePageAdvisor).handleRate) })
+}
 
 type hugePageAdvisor struct {
 	isBusy       bool
@@ -34,12 +40,15 @@ type hugePageAdvisor struct {
 	chunks []uintptr
 }
 
-// handleRate ignores the failure of a kernel without huge pages.
 func (a *hugePageAdvisor) handleRate(bytesPerSecond float64) {
 	isBusy := min(bytesPerSecond, a.previousRate) >= busyAllocationRate
-	if a.previousRate = bytesPerSecond; isBusy == a.isBusy {
-		return
+	if a.previousRate = bytesPerSecond; isBusy != a.isBusy {
+		a.setBusy(isBusy)
 	}
+}
+
+// setBusy ignores the failure of a kernel without huge pages.
+func (a *hugePageAdvisor) setBusy(isBusy bool) {
 	if a.chunks == nil {
 		a.chunks = reserveChunks(int(min(maxReservedSize, debug.SetMemoryLimit(-1)/2) / chunkSize))
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/node/cpuload"
 	"github.com/fuller-keyforge/keyforge/internal/node/daemon"
+	"github.com/fuller-keyforge/keyforge/internal/node/heap"
 	"github.com/fuller-keyforge/keyforge/internal/node/host"
 	"github.com/fuller-keyforge/keyforge/internal/node/telemetry"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
@@ -47,7 +48,7 @@ func Initialize(dataDirectory string, genesis *protocol.Genesis) error {
 
 // Run serves as a referee replica until ctx ends or the disk fails.
 func Run(ctx context.Context, settings *config.Referee, t *telemetry.Telemetry) error {
-	requestHugePages()
+	heap.UseHugePages() // See journal/record-copies.md.
 	return RunWithMiddleware(ctx, settings, t, nil)
 }
 
