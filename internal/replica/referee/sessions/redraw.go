@@ -19,7 +19,8 @@ func (m *manager) handleStall(from machine.Peer, report *message.StallReport) {
 }
 
 // checkRedraw aborts a session once fewer than t members are online and have not failed. Faulty members alone cannot
-// cause that, and members that answer within 1.6 s never do.
+// cause that, and members that answer within 1.6 s never do. Without operators to replace enough of them, another draw
+// would only repeat the session's traffic, which may be what delays them.
 func (m *manager) checkRedraw(s *session) {
 	if s.isRedrawn || s.hasResult {
 		return
@@ -29,10 +30,14 @@ func (m *manager) checkRedraw(s *session) {
 	if s.stall != nil {
 		stall = *s.stall
 	}
+	excessCount := (offline | stall.FailingMembers&s.GetAllIndices()).Count() - s.GetFaultLimit()
+	if excessCount <= 0 || m.countSpareOperators(s) < excessCount {
+		return
+	}
 	if offline.Count() > s.GetFaultLimit() && s.request.attemptCount == 1 {
 		s.isRedrawn = true
 		m.queueAbort(s, fmt.Sprintf("more than %d members went offline", s.GetFaultLimit()), stall.Headers)
-	} else if (offline|stall.FailingMembers&s.GetAllIndices()).Count() > s.GetFaultLimit() && m.hasLostMember(s) {
+	} else if m.hasLostMember(s) {
 		s.isRedrawn = true
 		m.queueAbort(s, fmt.Sprintf("more than %d members went offline, refused or stayed silent", s.GetFaultLimit()),
 			stall.Headers)
@@ -45,4 +50,15 @@ func (m *manager) hasLostMember(s *session) bool {
 		operator := m.GetView().GetRegistry().Operators[member.Operator]
 		return operator.IsUnavailable() && operator.AvailabilityIndex > s.opened.OpenIndex
 	})
+}
+
+// countSpareOperators counts the online operators that a draw can select, and that are not members of s.
+func (m *manager) countSpareOperators(s *session) (count int) {
+	for _, operator := range m.GetView().GetRegistry().Operators {
+		if operator.IsDrawable() && !operator.IsUnavailable() &&
+			!slices.ContainsFunc(s.opened.Members, func(member record.EpochID) bool { return member.Operator == operator.ID }) {
+			count++
+		}
+	}
+	return count
 }

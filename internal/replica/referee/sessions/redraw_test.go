@@ -138,3 +138,21 @@ func TestLostDealerIsNotAwaitedOnceThresholdDealersQualify(t *testing.T) {
 	c.RequireEqual("the number of qualified dealers", c.GetKey(c.Leader, "vault").Record.GetQualified().Count(), 6)
 	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
 }
+
+// As on thin links, three of seven members are late, and one of them seems offline for a while.
+func TestSessionWithoutSpareOperatorsKeepsItsDraw(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{OperatorCount: 7, CommitteeSize: 7, Threshold: 5})
+	endTime, late := c.Loop.Now()+2500*time.Millisecond, c.Genesis.Operators[:3]
+	c.Intercept = func(m *refereetest.Message) {
+		if m.From == late[0].SigningKey || refereetest.HasType[*message.DealResponse](m) &&
+			(m.From == late[1].SigningKey || m.From == late[2].SigningKey) {
+			m.Delay = max(m.Delay, endTime-c.Loop.Now())
+		}
+	}
+	call := c.StartCreate(c.Leader, "vault")
+	c.WaitUntil("a member is offline", 2400*time.Millisecond, func() bool {
+		return c.Leader.GetView().GetRegistry().FindOperatorByKey(late[0].SigningKey).IsUnavailable()
+	})
+	c.RequireSuccess(c.WaitForCall(call, 10*time.Second))
+	c.RequireEqual("the number of aborts", c.GetMetric(c.Leader, "referee_sessions_aborted_total"), 0)
+}
