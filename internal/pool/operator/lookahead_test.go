@@ -133,3 +133,23 @@ func TestCompromisedReplicaMisdirectsNoLookahead(t *testing.T) {
 		})
 	}
 }
+
+func TestLateBatchIsRequestedFromOnlyOneMoreReplica(t *testing.T) {
+	f := newFixture(t)
+	keys := f.issueKeys(1)
+	p := f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Second)
+	f.delayBatches()
+	keys = append(keys, f.issueKeys(1)...)
+	earlierCount := len(listReceived[*message.CertifiedOutcomeRequest](f))
+	for replica := range protocol.RefereeCount {
+		f.sendFromReplica(replica, &message.ShareStorageQuery{Keys: []message.IssuedKey{{Index: 2,
+			PublicKey: keys[1].record.PublicKey}}})
+	}
+	f.loop.Advance(slowBatchDelay / 2)
+	if count := len(listReceived[*message.CertifiedOutcomeRequest](f)) - earlierCount; count != 1 {
+		t.Errorf("five replicas' queries have caused %d requests, expected 1", count)
+	}
+	f.loop.Advance(time.Second)
+	p.requireShares(keys...)
+}

@@ -249,10 +249,16 @@ func (s *outcomeStream) selectReplica(replica int) {
 }
 
 // hedgeRequest sends the awaited request to replica too, whose client waits for an outcome. The first batch counts.
+// If two replicas are late with it, the likely cause is the operator's own link, so no third one is asked.
 func (s *outcomeStream) hedgeRequest(replica int) {
 	n := s.node
 	if s.request == nil || s.isProcessing || s.wasLookahead || s.sentRequests[replica] != nil || n.isReceiving(s.replica) {
 		return
+	}
+	for other, sent := range s.sentRequests {
+		if sent != nil && other != s.replica && n.link.IsConnected(other) {
+			return
+		}
 	}
 	hedged := *s.request
 	hedged.StreamID += 2 * uint64(replica+1)
