@@ -1,6 +1,7 @@
 package signingservice_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // signWithDelays repeats one request until it is signed. Each coordinator's results arrive from its delay after its
@@ -58,4 +60,14 @@ func TestSlowECDSASignatureStaysWithOneCoordinatorOnlyIfAllAreSlow(t *testing.T)
 			t.Errorf("one slow coordinator has delayed a signature by %v, expected at most 4s", duration)
 		}
 	}
+}
+
+func TestKnownIssueFirstSlowSignatureUsesBothCoordinators(t *testing.T) {
+	f := startClusterWithBothSchemes(t)
+	knownissue.Bug{Name: "first-slow-signature-uses-both-coordinators"}.ExpectFailure(t, func() error {
+		if _, count := f.signWithDelays(10*time.Second, 10*time.Second); count > 1 {
+			return fmt.Errorf("%d equally slow coordinators have obtained the signature, expected 1", count)
+		}
+		return nil
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // limitOperatorLinks limits what each operator receives to bytesPerSecond.
@@ -20,18 +21,43 @@ func limitOperatorLinks(c *refereetest.Cluster, bytesPerSecond int) map[signatur
 	for _, operator := range c.Genesis.Operators {
 		links[operator.SigningKey] = &nettest.SharedLink{Loop: &c.Loop, BytesPerSecond: bytesPerSecond}
 	}
+	routeOverLinks(c, func(m *refereetest.Message) (*nettest.SharedLink, signature.PublicKey) {
+		return links[m.To], m.From
+	})
+	return links
+}
+
+// limitReplicaLinks limits what each replica sends to bytesPerSecond.
+func limitReplicaLinks(c *refereetest.Cluster, bytesPerSecond int) map[signature.PublicKey]*nettest.SharedLink {
+	links := make(map[signature.PublicKey]*nettest.SharedLink)
+	for _, replica := range c.Genesis.Referees {
+		links[replica.Key] = &nettest.SharedLink{Loop: &c.Loop, BytesPerSecond: bytesPerSecond}
+	}
+	routeOverLinks(c, func(m *refereetest.Message) (*nettest.SharedLink, signature.PublicKey) {
+		if m.From == m.To {
+			return nil, m.To
+		}
+		return links[m.From], m.To
+	})
+	return links
+}
+
+// routeOverLinks delivers a message at once if findLink returns no link for it.
+func routeOverLinks(
+	c *refereetest.Cluster, findLink func(*refereetest.Message) (link *nettest.SharedLink, peer signature.PublicKey),
+) {
 	isDelivering := false
 	c.Intercept = func(m *refereetest.Message) {
-		if m.IsDropped = links[m.To] != nil && !isDelivering; !m.IsDropped {
+		link, peer := findLink(m)
+		if m.IsDropped = link != nil && !isDelivering; !m.IsDropped {
 			return
 		}
-		links[m.To].EnqueueMessage(m.From, len(message.Append(nil, m.Content)), func() {
+		link.EnqueueMessage(peer, len(message.Append(nil, m.Content)), func() {
 			isDelivering = true
 			c.SendMessage(m.From, m.To, m.Content)
 			isDelivering = false
 		})
 	}
-	return links
 }
 
 // createKeysOverLinks creates keys concurrently. It returns the bytes that entered links, and an error unless every key
@@ -72,4 +98,16 @@ func TestThinLinksToOperatorsCarryFewRepetitions(t *testing.T) {
 				"times %d", megabitCount, byteCount, err, fastByteCount)
 		}
 	}
+}
+
+// A replica serves 7 operators here instead of 31, so its rate is scaled by that fraction.
+func TestKnownIssueBurstOverloadsReplicaLinksOfOneMegabit(t *testing.T) {
+	const bytesPerMegabit = 125_000 * 7 / 31
+	c := refereetest.StartCluster(t, refereetest.Options{CommitteeSize: 7, Threshold: 5})
+	_, err := createKeysOverLinks(c, limitReplicaLinks(c, 10_000*bytesPerMegabit))
+	c.RequireSuccess(err)
+	knownissue.Bug{Name: "burst-overloads-replica-links-of-one-megabit"}.ExpectFailure(t, func() error {
+		_, err := createKeysOverLinks(c, limitReplicaLinks(c, bytesPerMegabit))
+		return err
+	})
 }
