@@ -39,6 +39,7 @@ A receipt says nothing about another node's link, so a hedge needs a second rule
 | Runner | The session, by an abort | 4 to 60 s per round | Follows the measured delay. **A first burst has none** |
 | Runner | The dealings, to another verifier | 150 ms to 20 s | Follows the lower quartile, and doubles. **A first burst has none** |
 | Leader | A session, to another runner | 150 ms without a report; 1.2 to 8 s | Few at once; beyond 8 s only if no other replica is slow |
+| Leader | A session, by another draw | 1.6 s of silence, beside an offline member | Only with spare operators. **In a larger pool, nothing** |
 | Leader | A reshare's request for approvals | 500 ms | Link layer |
 | Leader | A runner's approval | 0.6 to 5 s | Small, doubles |
 | Replica | Unused dealings, to a member | 1 s to 1 minute | Link layer; one request per member |
@@ -49,6 +50,7 @@ A receipt says nothing about another node's link, so a hedge needs a second rule
 | Restoring replica | Requests for headers and pieces | 2 s | Link layer. The response to the first can be repeated once, since it follows its receipt |
 | Relay of pads, dealer | The oldest request; orders, to all replicas | 1 s; 2 to 20 s | One request per recipient, within a window |
 | Operator | Outcomes, retained records and audits, from another replica | 0.5 to 3 s | [Partial frames extend it, and batches shrink](bugs/operator-catch-up-stalls-on-slow-link.md) |
+| Operator | A batch of outcomes, from a replica that awaits a receipt | That replica's query | One more replica, and none while a frame arrives |
 | Operator | Lookups, statement queries, late headers | 250 ms to 1 s | Link layer |
 | Operator, coordinator | Evidence | 0.25 to 8 s | Doubles, at most 16 at once. It is never dropped, because a complaint window depends on it |
 | Operator | Setup offers and replies | 0.5 to 5 s | Link layer |
@@ -58,6 +60,30 @@ A receipt says nothing about another node's link, so a hedge needs a second rule
 | Coordinator | An ECDSA round | 10 s; twice the eleventh answer | Progress of eleven signers, for up to 2 minutes |
 | Link | Itself, by closing | 3 to 5 s | Any byte counts |
 | Client | A request, to another replica | 250 ms | [Only if that answers a probe first](hedging.md) |
+
+## Measurements
+
+Real processes in a network namespace: 31 operators, five replicas and two coordinators, on 32 cores at a load average of 100 to 220. Each node of one role had a token bucket per direction, with a queue of 200 ms or 40 kB. A cell is the bytes of all packets, relative to the same cluster without a limit. The later runs deduct the idle traffic. Most cells are one run, and the rows come from several builds during the work. All listed runs completed, unless marked.
+
+| role | Mbit/s | 40 creates | 4 reshares | 8 Schnorr signatures | 8 reads | ECDSA signature |
+|---|---|---|---|---|---|---|
+| None, in MB | | 38 | 8 | 1.7 | 0.7 | 69 |
+| Operator | 20 | 1.11 | 1.03 | 1.08 | 1.08 | 1.00 |
+| | 5 | 1.06, 1.07 | 1.03 | 1.08 | 0.96 | 2.01 first, 1.00 after slow ones |
+| | 2 | 1.25 | | | | |
+| | 1 | 1.93, 2.01, about 2.1, 4.28. Before: 14, failed | 1.14 to 1.49 | 1.06 to 1.28 | 1.01 | 2.02 first, in 33 s |
+| Coordinator | 20 | 1.04 | 1.01 | 1.02 | 1.05 | 2.01 first, then 1.01, in 27 s. Before: none |
+| | 5 | 1.03 | 1.00 | 1.36 | 0.95 | 4.09, in 222 s |
+| | 1 | 1.04 | 1.00 | 3.70. Before: 10.4, failed | 0.92 | Not run: it needs 560 s |
+| Replica | 20 | 1.10, 1.11 | 1.13, 1.26 | 1.10 | 0.98 | |
+| | 5 | 1.41, 3.37 | 1.09, 1.20 | 1.23 | 1.10 | |
+| | 1, before the link layer's part | Failed | Failed | 12.9, with the creates' audits | 2.15 | |
+| Worker, one per replica | 5 | 1.09 | 1.03 | 1.16 | 1.05 | |
+| | 1 | 2.02 | 3.02 | 1.19 | 1.16 | |
+| Client, all on one link | 5 | 1.04 | 1.04 | 1.14 | 0.89 | |
+| | 1 | 1.10 | 1.13 | 1.52 | 1.40 | |
+
+So the target of 1.5 holds at 20 Mbit/s, except for a first slow signature, and [not everywhere below](bugs/burst-overloads-the-thinnest-links.md). Workers and clients were not run at 20 Mbit/s. ECDSA was run only for the roles that carry its parts.
 
 ## What failed
 
