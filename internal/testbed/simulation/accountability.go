@@ -17,6 +17,10 @@ type accountability struct {
 	invalidBodies []protocol.Digest
 	// isNextDealingInvalid is set from a cheater's report of such a dealing until it sends the dealing.
 	isNextDealingInvalid bool
+	// invalidDealings also holds the malformed ones. nextInvalidDealing is like isNextDealingInvalid.
+	invalidDealings    []*invalidDealing
+	nextInvalidDealing *invalidDealing
+	receivedCheats     []*receivedCheat
 	// padDifferences maps the commitment of each signed pad that an honest dealer has used to the revealed difference.
 	padDifferences map[string]string
 }
@@ -27,6 +31,8 @@ type accusation struct {
 	culprit signature.PublicKey
 	// isDurable is set once the accuser has finished all offloaded work, and so any sync of the evidence.
 	isDurable bool
+	// precedesLoss is set if a last resort may have lost the verdict, after the evidence had left the outbox.
+	precedesLoss bool
 }
 
 // observeMessage sees each message before the network can drop it.
@@ -63,6 +69,12 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 		if s.isNextDealingInvalid {
 			s.invalidBodies, s.isNextDealingInvalid = append(s.invalidBodies, m.Dealing.Header.BodyDigest), false
 		}
+		if next := s.nextInvalidDealing; next != nil {
+			next.bodyDigest, s.invalidDealings, s.nextInvalidDealing = m.Dealing.Header.BodyDigest,
+				append(s.invalidDealings, next), nil
+		}
+	case *message.DealingAuditRequest:
+		s.observeAuditRequest(sender, m)
 	case *message.JustificationSubmission:
 		s.observePadUses(sender, &m.Justification)
 	case *message.EvidenceSubmission:
@@ -77,6 +89,7 @@ func (s *simulation) observeMessage(sender *node, sent message.Message) {
 }
 
 func (a *accountability) markDurableAccusations() {
+	a.markStoredCheats()
 	for index, pending := range a.accusations {
 		if p := pending.accuser.process; p != nil && p.offloadCount == 0 {
 			a.accusations[index].isDurable = true
@@ -86,9 +99,18 @@ func (a *accountability) markDurableAccusations() {
 
 // discardAccusations drops the evidence that a crash, or the loss of its disk, may take from accuser.
 func (a *accountability) discardAccusations(accuser *node, isDiskLost bool) {
+	a.discardReceivedCheats(accuser, isDiskLost)
 	a.accusations = slices.DeleteFunc(a.accusations, func(a accusation) bool {
 		return a.accuser == accuser && (isDiskLost || !a.isDurable)
 	})
+}
+
+// resetAfterLoss keeps only the accusations, because operators submit their evidence again after a last resort.
+func (a *accountability) resetAfterLoss() {
+	*a = accountability{accusations: a.accusations}
+	for index := range a.accusations {
+		a.accusations[index].precedesLoss = true
+	}
 }
 
 func (s *simulation) isEjected(operator signature.PublicKey) bool {
@@ -98,8 +120,8 @@ func (s *simulation) isEjected(operator signature.PublicKey) bool {
 // checkEvidenceIsKept requires that evidence leaves an outbox only after its verdict.
 func (s *simulation) checkEvidenceIsKept() error {
 	for _, a := range s.accusations {
-		if p := a.accuser.process; p != nil && p.operator != nil && a.isDurable && !s.isEjected(a.culprit) &&
-			p.operator.GetStatus().PendingEvidenceCount == 0 {
+		if p := a.accuser.process; p != nil && p.operator != nil && a.isDurable && !a.precedesLoss &&
+			!s.isEjected(a.culprit) && p.operator.GetStatus().PendingEvidenceCount == 0 {
 			return fmt.Errorf("%s deleted its evidence against %s, which is not ejected", a.accuser.name, a.culprit)
 		}
 	}
@@ -112,7 +134,7 @@ func (s *simulation) checkAccusedAreEjected() error {
 			return fmt.Errorf("%s found evidence against %s, which is not ejected", a.accuser.name, a.culprit)
 		}
 	}
-	return nil
+	return s.checkReceivedCheatsEject()
 }
 
 // checkInvalidDealersAreEjected covers dealers that qualified because their victim was absent.

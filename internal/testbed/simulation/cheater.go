@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/adversary"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
@@ -23,6 +24,8 @@ type coalition struct {
 	crashesVictim bool
 	// restartsWitness restarts a member soon after it is sent an equivocator's second header.
 	restartsWitness bool
+	// getDealingDelay, if set, returns how long a cheater keeps a dealing before it sends it.
+	getDealingDelay func(*message.DealResponse) time.Duration
 }
 
 // witnessRestartDelay lets some witnesses sync the header before their restart, and others not.
@@ -187,6 +190,9 @@ func (c *coalition) ReportEvent(event cheat.Event) {
 	isInvalidShare := slices.Contains([]cheat.Behavior{cheat.InvalidShare, cheat.CancelingShares, cheat.PoisonAbsent},
 		event.Behavior)
 	c.simulation.isNextDealingInvalid = isInvalidShare && event.Stage == cheat.StageInjected
+	if hasInvalidDealing(event.Behavior) && (!isInvalidShare || event.Stage == cheat.StageInjected) {
+		c.simulation.nextInvalidDealing = &invalidDealing{event: event}
+	}
 	if event.Behavior == cheat.Equivocate && c.restartsWitness && len(event.Victims) > 0 {
 		c.simulation.clock.Schedule(witnessRestartDelay, func() { c.simulation.restartWitness(event.Victims[0]) })
 	}

@@ -141,6 +141,7 @@ func (s *simulation) destroyReplicas(survivorCount int) {
 	for order, index := range s.random.Perm(len(s.referees)) {
 		n := s.referees[index]
 		s.crashNode(n)
+		s.discardAccusations(n, true)
 		n.isStopped, n.isDamaged, n.hasOtherLedger = true, true, false
 		if order < survivorCount && !n.isCheater {
 			if s.drawBool(0.5) && len(n.oldDisks) > 0 { // A run without faults has no copies.

@@ -39,7 +39,7 @@ func (s *simulation) acceptLoss(view *ledger.View, restartTerm uint64) {
 	if latest := s.backups.latestRecorded; latest != nil && !hasPrefix(view, latest.size, latest.root) {
 		s.abortRun(fmt.Errorf("the last resort lacks the recorded backup of %d entries", latest.size))
 	}
-	s.accountability = accountability{}
+	s.resetAfterLoss()
 	clear(s.rotatedEpochs)
 	for _, t := range s.tenants {
 		t.hasUnacceptedLoss = true

@@ -127,6 +127,11 @@ func (p *process) Send(to signature.PublicKey, m message.Message) {
 			s.sendMessage(p, to, mutated)
 		}
 	}
+	if response, isDealing := m.(*message.DealResponse); isDealing && p.node.isCheater &&
+		s.coalition.getDealingDelay != nil {
+		p.Schedule(s.coalition.getDealingDelay(response), func() { s.sendMessage(p, to, m) })
+		return
+	}
 	s.sendMessage(p, to, m)
 }
 
@@ -138,6 +143,8 @@ func (p *process) receiveMessage(from *process, m message.Message) {
 	switch m := m.(type) {
 	case *message.EvidenceSubmission:
 		p.simulation.observeComplaint(from.node, p, m)
+	case *message.DealResponse:
+		p.simulation.observeReceivedDealing(from.node, p, m)
 	case *message.CheckpointSignature:
 		if from.referee != nil && !from.node.isCheater {
 			p.signedSizes[from.node] = max(p.signedSizes[from.node], m.Size)
