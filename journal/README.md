@@ -213,6 +213,7 @@ Each file records one design decision: the problem, the options with their figur
 | [guide-check](guide-check.md) | The operating guides followed literally, under systemd | |
 | [testbed](testbed.md) | The testbed | |
 | [simulated-recovery](simulated-recovery.md) | Actions, disasters and forks in the simulation | [simulation-of-witnesses](simulation-of-witnesses.md) |
+| [simulated-cheats](simulated-cheats.md) | Each provable cheat beside late dealings, pruning and the last resort | |
 | [simulation](simulation.md) | Whole-cluster simulation | |
 | [simulation-of-witnesses](simulation-of-witnesses.md) | Outputs, restores and mutants in the simulation | |
 | [slow-disk-fault](slow-disk-fault.md) | Injecting slow syncs | |

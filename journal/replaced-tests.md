@@ -901,3 +901,11 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 | `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` | No longer an expected failure. Its last step, the repetition, has moved to the expected failure with an unapplied entry |
 | `TestPeerCannotForgeOrReplayObjection` | Also forges the disk number |
 | `TestRestoreFromTheReplicasDisksRepairsAnInvalidSessionRow` | It damages both rows of the session, because the disk now loads with one |
+
+### Unused dealings and erasures
+
+| test | change |
+|---|---|
+| `TestMemberThatNeverRespondsFillsOnlyItsOwnQueue` | It required that a full queue drops dealings, which was [the bug](bugs/full-audit-queue-hides-a-cheat.md). It now requires all 520 audits, no drop, and the notice. Its bound on copies follows the stored dealings, from 515 to 520 |
+| `TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession`, `TestKnownIssueResetAfterAForkKeepsPrunedShares` | Ordinary tests now, each with a further case |
+| `TestKnownIssueErasureNeedsLinksToTheLeader` | Its operator's case is `TestOperatorErasesWithoutALinkToTheLeader` |
