@@ -47,7 +47,7 @@ This table is from reading. [Security](../docs/security.md) has the rates.
 
 ## Runs
 
-31 operators, five replicas and two coordinators shared six cores with other programs, at a load average of 90 to 400 on 32. The load lasted 10 s, with a backoff of 250 ms after a refusal. Another tenant made creates, reads and signatures, each with a timeout of 10 s. Each cell is one run, and gives its slowest create in seconds.
+31 operators, five replicas and two coordinators shared six cores with other programs, at a load average of 90 to 400 on 32. The load lasted 10 s, with a backoff of 250 ms after a refusal. Another tenant made creates, reads and signatures, each with a timeout of 10 s. Each figure is one run, and gives its slowest create in seconds.
 
 | method | calls per tenant | before | after |
 |---|---|---|---|
@@ -56,15 +56,15 @@ This table is from reading. [Security](../docs/security.md) has the rates.
 | `GetKeys` with `prove_tenant` | 64 | **None** | 2.9 |
 | `CancelEnrollment`, refused | 512 | 7.4 | 3.4 |
 | `CheckKey` | 32; 512 | Not run; 8.9 | 0.7; 5.0 |
-| `CreateKey` | 512 | 5.7 | 3.8 |
-| `GetKey`; `GetKeys`; `ListKeys` | 512; 512; 80 | 0.5; 1.0; 1.7 | Not run; 1.2; not run |
-| `Sign` | 200 | 2.8 | Not run |
+| `CreateKey` | 512 | 5.7 | 3.8, 4.5, 6.0 and 8.2 |
+| `GetKey`; `GetKeys`; `ListKeys` | 512; 512; 80 | 0.5; 1.0; 1.7 | 0.9; 1.2; 0.8 |
+| `Sign` | 200 | 2.8 | 0.6, with a generator that fell behind |
 | `ExportLedger`; `StreamKeyFile` | 80 | 3.4; not run | 3.6; 1.4 |
 | `GetSession`; `GetVault`; `GetAddress`; `GetSpendingKey`; `GetCredentials` | 512 | Not run | 3.0; 2.0; 1.0; 0.9; 0.6 |
 | `ListEvents`; `ListVerdicts`; `ListAuditEvents` | 512 | Not run | 1.8; 1.5; 1.3 |
 | `AuthorizeExport`; a redraw; `ReplaceSpendingKey` | 64; 64; 1 | Not run | 0.4; 0.6; 1.8 |
-| `CloseKey`, refused; `AttestLink`, without its bound | 512 | Not run | 1.2; 2.0 |
+| `CloseKey`, refused; `AttestLink` | 512 | Not run | 1.2; 1.3 |
 
-No call of the other tenant failed afterwards. From 3 to 5 s after the load, its rate was at least four fifths of that before the load, in all but three runs. The machine's load rose during those, and one that we repeated met it. The rate before the load itself varied from 4 to 49 keys a second.
+No call of the other tenant failed afterwards. From 3 to 5 s after the load, its rate was at least four fifths of that before the load, except in five runs. **It was 0 in one of the four runs of `CreateKey`, and 71% in another.** We did not trace the first. In the second, the leader started no abandoned request, and the processors stayed full for 3 s after the callers had left. `ExportKey`, `Sign` and `ListAuditEvents` each missed once, and met it when repeated. The rate before the load itself varied from 4 to 49 keys a second.
 
 These runs do not reach every quota. The quotas apply per replica, and the generator spread its calls over all five. Its four shared cores could not keep more than 51,200 calls busy, so creates, signatures, reads and watches stayed far below theirs. Beyond about 12,000 calls a replica refuses, and **nothing bounds the cost of refusals** to callers that ignore the retry delay. `EnrollSpendingKey`, `AcceptLoss`, `ExportEvidence` and ECDSA did not run.

@@ -76,10 +76,17 @@ func (s *server) waitForSession(
 func (s *server) explainWait(ctx context.Context, owner log.Owner) error {
 	session, err := s.convertRequest(s.Backend.DescribeVault(owner))
 	if errors.Is(err, refusal.ErrNotLeader) {
+		limited, cancel := context.WithTimeout(ctx, getResponseTimeout(ctx, leaderTimeout))
+		defer cancel()
 		var response *keyforgev1.GetSessionResponse
-		// An error here must not reach the caller: REASON_NOT_FOUND would end its retries.
-		if response, err = forwardRequest(ctx, s, &keyforgev1.GetSessionRequest{VaultId: owner.VaultID},
-			serviceClient.GetSession); err != nil {
+		response, err = forwardRequest(limited, s, &keyforgev1.GetSessionRequest{VaultId: owner.VaultID},
+			serviceClient.GetSession)
+		// err must not reach the caller: REASON_NOT_FOUND would end its retries. It shows no outage either, because the
+		// relay fails a waiting request once the leader is unreachable.
+		if _, hasLeader := s.Backend.GetLeader(); err != nil && hasLeader {
+			return refusal.New(refusal.InProgress, "the request has no result yet, and the leader did not say in time "+
+				"what it waits for; repeat it")
+		} else if err != nil {
 			return s.newQuorumRefusal(err)
 		}
 		session = response.GetSession()

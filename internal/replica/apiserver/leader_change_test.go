@@ -18,6 +18,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
 	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/replica/referee/status"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
@@ -66,6 +67,13 @@ func (r electingReplica) CreateKey(
 	}
 }
 
+func (r electingReplica) DescribeVault(owner log.Owner) (*status.Request, error) {
+	if r.index != r.term.Load().leaderIndex {
+		return nil, refusal.ErrNotLeader
+	}
+	return r.virtualReplica.DescribeVault(owner)
+}
+
 func runElectingService(t *testing.T, test func(*testing.T, *virtualService, *atomic.Pointer[leaderTerm])) {
 	synctest.Test(t, func(t *testing.T) {
 		s, term, settings := &virtualService{service: newService()}, new(atomic.Pointer[leaderTerm]), new(config.Referee)
@@ -111,6 +119,19 @@ func TestForwardedCreateSaysWhyItWaits(t *testing.T) {
 		defer cancel()
 		_, err := s.connectClient(t, "alice", s.endpoints[0]).CreateKey(ctx, "v", client.CreateOptions{})
 		requireError(t, err, client.ErrIncomplete, "2 of 3 dealers")
+	})
+}
+
+func TestCreateThatTheLeaderExplainsTooLateReportsNoOutage(t *testing.T) {
+	runElectingService(t, func(t *testing.T, s *virtualService, _ *atomic.Pointer[leaderTerm]) {
+		s.queueDelay.Store(int64(time.Second))
+		if body := postToFollower(s, "alice", "CreateKey", `{"vault_id": "v"}`); !strings.Contains(body, "IN_PROGRESS") {
+			t.Errorf("the response is %s, expected IN_PROGRESS", body)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := s.connectClient(t, "alice", s.endpoints[0]).CreateKey(ctx, "v", client.CreateOptions{})
+		requireError(t, err, client.ErrIncomplete, "did not say in time")
 	})
 }
 
