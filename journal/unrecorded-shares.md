@@ -43,7 +43,11 @@ Otherwise the share stays. The shares of a closed vault are the exception: four 
 
 ## Checks
 
-`internal/replica/referee/restorer/share_lifecycle_test.go` runs real replicas and seven operators in virtual time, with random creates, redraws, rotations, backups, prunings, restarts, last resorts from any backup of any branch, and late resets. One test requires a threshold of exported shares for every key after every step. The other loses no session, and requires that no unrecorded share remains. `-lifecycle-seeds` sets the number of seeds.
+`internal/replica/referee/restorer/share_lifecycle_test.go` runs real replicas and seven operators in virtual time, with random creates, redraws, rotations, backups, prunings, restarts, last resorts from any backup of any branch, and late resets. One test requires a threshold of exported shares for every key after every step. The second loses no session, and requires that no unrecorded share remains. The third returns to the latest recorded backup, with a closed vault, and requires that a rotation then erases every old secret. `-lifecycle-seeds` sets the number of seeds.
+
+The first two pass 100 seeds each, and the third 24. The earlier code failed 2 of 20 seeds of the first, and 3 of 20 of the second. Every operator receives each outcome before a disaster, so the tests do not cover a reshare that reached only some members.
+
+A test on real processes saw retired operators ask to keep their key files again after a last resort. In virtual time that ends within a minute, when the leader repeats the erasure's certificate, because a halt discards the previous one.
 
 ## Cost
 

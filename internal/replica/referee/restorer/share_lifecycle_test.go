@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/vss"
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -237,6 +238,39 @@ func TestRandomLastResortsWithoutLostSessionsLeaveNoUnrecordedShares(t *testing.
 				l.requireNoUnrecordedShares()
 				l.requireExportableKeys("the reset")
 			}
+		})
+	}
+}
+
+// No secret of a ledger that holds the latest recorded backup is erased, so each of its open keys can be reshared.
+func TestRandomLastResortsFromTheRecordedBackupBlockNoErasure(t *testing.T) {
+	for _, seed := range listLifecycleSeeds(0) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			l := startLifecycle(t, seed)
+			l.addKey()
+			closedKey := l.createKey("closed")
+			l.requestClosing(closedKey, false)
+			for range 3 {
+				for range 5 {
+					l.runOrdinaryStep()
+				}
+				l.recordBackup()
+				backup := l.EncodeBackup()
+				l.redrawRandomKey()
+				l.addKey()
+				l.runLastResort(backup)
+				l.resetOperatorsFrom(l.random.IntN(2))
+			}
+			l.resetOperatorsFrom(0)
+			l.rotatePool()
+			l.Loop.Advance(2 * time.Minute)
+			l.RequireEqual("the state of the closed vault", int(l.getVaultState("closed")), int(state.VaultClosed))
+			for id, n := range l.Operators {
+				if status := n.GetStatus(); len(status.StoredEpochs) != 1 {
+					t.Errorf("operator %d stores the epochs %v, expected one: %v", id, status.StoredEpochs, status.Warnings)
+				}
+			}
+			l.requireExportableKeys("the erasure")
 		})
 	}
 }
