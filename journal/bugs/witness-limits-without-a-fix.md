@@ -1,4 +1,4 @@
-# Four limits of the witnesses that remain
+# Five limits of the witnesses that remain
 
 Reviews by models had recorded these. A model examined each again while it fixed [the emptied stores](../emptied-witness-stores.md).
 
@@ -9,6 +9,12 @@ With f lying witnesses, two conflicting segments can both lack X denials. Of 31 
 One attempt let an operator's certified checkpoint decide, directly or through later segments. `TestRestoreRefusesTwoConflictingSegmentsUntilOneIsDenied` then failed: with two certified branches, of which operators had pinned one, the restore reported no loss and dropped the other. That needs a second compromised replica, but it turns a refusal into a false proof, so the change was undone. `TestKnownIssueEquivocationWithLyingWitnessesBlocksTheRestore` shows the limit.
 
 The same leader can displace old pieces with useless records. A witness cannot read them, and its store is finite. It could refuse pieces instead of deleting those that no backup covers, but one replica would then stop the referee, and so would a missing archive. A following archive keeps every certified entry, and `status` warns without one. Nothing scrubs old files yet, and that was not attempted.
+
+## Disks from before the first witnessed entry
+
+Take replica disks from before a term's first witnessed entry, W witnesses that have lost both directories or lie, and the other n − W silent. Every message and disk is then the same as at the true start of that term with n − W witnesses down. The referee must serve in that case, so it serves in both. Only a wait for more than W witnesses separates them, and n − W silent operators could then stop every new cluster, upgrade and last resort. W such witnesses are more than twice the f of the fault model.
+
+If one of the others does respond, its certified checkpoint could refute the ledger. That was [examined and not built](../emptied-witness-stores.md#what-remains): it may arrive after the first reads, and after a last resort one liar could replay an abandoned checkpoint to stop the referee. `TestKnownIssueOperatorsWithoutBothDirectoriesConfirmDisksFromBeforeWitnessing` shows the limit.
 
 ## Lost machines serve exports and backups
 
