@@ -89,3 +89,7 @@ So the target of 1.5 holds at 20 Mbit/s, except for a first slow signature, and 
 
 - Queries only to a follower's own witnesses, until the others were overdue: a follower that had lost the acknowledgements then waited 5 s. It now queries all witnesses for its first pending segment.
 - Omitting the idle cluster's redundant pieces only after a delivery of over 50 ms: at 5 Mbit/s they still tripled the pieces' bytes in the model. They now wait until they are overdue too.
+
+## A slow operator is not lost
+
+Four of 36 operators had 128 kbit/s, while three keys were created and one was checked every few seconds. All 29 such rounds of two runs succeeded, and the four alternated between online and offline. With `repair.lost_after` at 10 minutes, none was recorded as lost in 75 s: an operator whose lookup times out sends no proof, and silence is no failure. With 15 s instead of the default of 24 hours, one was, most likely because it stayed offline for that long.
