@@ -25,7 +25,7 @@ The timeout does not double: a round without progress is lost, and not slow. [th
 
 ## Test
 
-`TestECDSACompletesInOneAttemptOnAThinCoordinatorLink` was the expected failure. `TestSlowECDSASignatureStaysWithOneCoordinatorOnlyIfAllAreSlow` covers the leader.
+`TestECDSACompletesInOneAttemptOnAThinCoordinatorLink` was the expected failure. `TestSlowECDSASignatureStaysWithOneCoordinatorOnlyIfAllAreSlow` covers the leader. The reproduction on real processes now signs in 27 s. As the [first slow signature](burst-overloads-the-thinnest-links.md#signatures), it takes 138 MB instead of 70.
 
 ## Cost
 
