@@ -16,7 +16,7 @@ A lying leader had given two followers another form of entry 167, which was neve
 
 ## Fix
 
-The attack reports each record that it forges. A replica whose first new entry is one of those is on the other branch, as one was before if the history already had the original. Every other difference is still a violation.
+The attack reports the time of each command that it forges. A first version compared whole records, and seed 421056 showed that the ledger completes some. A replica with a new entry of such a time is on the other branch, as one was before if the history already had the original. Every other difference is still a violation.
 
 ## Test
 

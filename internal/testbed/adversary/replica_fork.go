@@ -76,7 +76,7 @@ func (r *Replica) changeCommandTime(entry []byte) []byte {
 	}
 	command.Time++
 	r.Coalition.ReportEvent(cheat.Event{Time: r.Coalition.GetTime(), Stage: cheat.StageInjected, Node: r.Name,
-		Behavior: cheat.LyingReplica, Attack: cheat.ForkRecordAttack, Record: wire.Encode(&command.Record)})
+		Behavior: cheat.LyingReplica, Attack: cheat.ForkRecordAttack, RecordTime: uint64(command.Time)})
 	return wire.Append([]byte{commandKind}, &command)
 }
 

@@ -37,7 +37,7 @@ const (
 	StaleReadAttack = "stale-read-index"
 	// ForkAttack gives the two followers in Event.Victims another ledger.
 	ForkAttack = "fork"
-	// ForkRecordAttack sends them Event.Record in place of a record of the leader's own ledger.
+	// ForkRecordAttack sends them a command with Event.RecordTime, which is 1 more than in the leader's own ledger.
 	ForkRecordAttack = "fork-record"
 	// EquivocateSegmentAttack proposes a segment of that ledger to them.
 	EquivocateSegmentAttack = "equivocate-segment"
@@ -59,8 +59,8 @@ type Event struct {
 	// Victims names the honest operators that can detect the cheat. It is empty if every honest
 	// member or the referee can.
 	Victims []string `json:"victims,omitempty"`
-	// Record is the encoded record of a ForkRecordAttack.
-	Record []byte `json:"record,omitempty"`
+	// RecordTime is set for a ForkRecordAttack.
+	RecordTime uint64 `json:"record_time,omitempty"`
 }
 
 // CheckFailure returns an error if the event reports a successful attack.

@@ -69,7 +69,7 @@ func (s *simulation) hasCopiedForkedEntry(view *ledger.View, startIndex uint64) 
 	for index := startIndex; index < view.Size; index++ {
 		entry := protocoltest.Require(view.GetEntryOrStub(index))
 		if index >= uint64(len(s.history.entries)) {
-			if s.forkedRecords[string(entry)] {
+			if s.hasForkedTime(entry) {
 				return true
 			}
 		} else if !log.HaveSameHash(entry, s.history.entries[index]) {
@@ -77,6 +77,13 @@ func (s *simulation) hasCopiedForkedEntry(view *ledger.View, startIndex uint64) 
 		}
 	}
 	return false
+}
+
+// hasForkedTime reports whether entry has the time of a forked command, and of no original one. Its bytes do not show
+// that, because the ledger completes some records.
+func (s *simulation) hasForkedTime(entry []byte) bool {
+	var decoded record.Record
+	return wire.Decode(entry, &decoded) == nil && s.forkedTimes[decoded.Time] && !s.forkedTimes[decoded.Time+1]
 }
 
 // isForkedEntry reports whether entry is original with the change of the fork attack, which adds 1 to the time.

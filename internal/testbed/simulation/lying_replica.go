@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/cheat"
 )
 
@@ -55,7 +56,7 @@ func (s *simulation) recordAttack(event cheat.Event) {
 	s.attackCounts[event.Attack]++
 	s.reportViolation(event.CheckFailure())
 	if event.Attack == cheat.ForkRecordAttack {
-		s.forkedRecords[string(event.Record)] = true
+		s.forkedTimes[record.Timestamp(event.RecordTime)] = true
 	}
 	for _, n := range s.referees {
 		if event.Attack == cheat.StaleReadAttack && slices.Contains(event.Victims, n.name) {

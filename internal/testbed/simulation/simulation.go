@@ -20,6 +20,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/replica/replication"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 )
 
 const (
@@ -139,8 +140,8 @@ type simulation struct {
 	revoked   revocations
 	// These are set during those actions, of which one runs at a time.
 	isChangingAuthority, isReplacingNodeKey, isMovingNode bool
-	// forkedRecords holds the encoded records that a lying leader has sent to the two victims of its fork.
-	forkedRecords map[string]bool
+	// forkedTimes holds the times of the commands that a lying leader has sent to the two victims of its fork.
+	forkedTimes map[record.Timestamp]bool
 	// hasSelectedVersion is set once the upgrade of a run that starts with one is acknowledged.
 	hasSelectedVersion bool
 	// isRecovering is set from a disaster or a fork until the administrators' procedure has ended.
@@ -196,7 +197,7 @@ func RunSeed(seed uint64, options Options) Result {
 func newSimulation(seed uint64, options Options) *simulation {
 	s := &simulation{random: rand.New(protocoltest.NewRandom(fmt.Sprint("simulation-", seed))), trace: sha256.New(),
 		result: Result{Seed: seed}, attackCounts: make(map[string]int), earliestConvergence: faultDuration,
-		forkedRecords: make(map[string]bool)}
+		forkedTimes: make(map[record.Timestamp]bool)}
 	s.logger = s.newLogger(options.LogOutput)
 	s.signingHistory = newSigningHistory()
 	s.keyHistory = keyHistory{closedKeys: make(map[string]bool), dealtConstants: make(map[string]int)}
