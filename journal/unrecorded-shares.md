@@ -29,6 +29,8 @@ Otherwise the share stays. The shares of a closed vault are the exception: four 
 | `PruneSuperseded` | Compares indices of one branch, because a reset empties that table | Unchanged |
 | `DeleteClosed` | See above | Unchanged |
 
+`TestResetsKeepBothSharesOfARepeatedReshare` and `TestReshareOfAnotherBranchDeletesNoShareOfAnErasableEpoch` fail with the earlier `PutEntry` and `deleteIfSuperseded`.
+
 `share export` followed the same numbers. It now lists every share with another value, and a halted operator treats all its shares as unrecorded.
 
 ## Rejected
@@ -58,3 +60,5 @@ A test on real processes saw retired operators ask to keep their key files again
 ## What remains
 
 Case 1 does not wait for a backup or for the new members. Until they have stored the reshare, the key rests on the ledger's previous generation, as it does without any unrecorded share.
+
+If two lost branches have reshared a key at the same generation and ledger index, operators export both sharings, and `share combine` cannot tell them apart by any field. That follows from reading, and was not run.

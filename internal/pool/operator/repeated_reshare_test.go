@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -142,4 +143,50 @@ func TestDecryptionOfALostKeySurvivesAResetAndARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Both reshares have the same generation, session ID and ledger index.
+func TestResetsKeepBothSharesOfARepeatedReshare(t *testing.T) {
+	f, p, repeated := repeatLostReshare(t)
+	publicKey := repeated.record.PublicKey
+	lost := p.readShare(publicKey)
+	f.transmit = nil
+	for index, ledgerSize := range []int{2, 1} {
+		f.outcomes = f.outcomes[:ledgerSize]
+		p.resetAfterFork()
+		f.loop.Advance(5 * time.Second)
+		shares := p.listUnrecorded(publicKey, false)
+		if len(shares) != index+1 ||
+			!slices.ContainsFunc(shares, func(share *Share) bool { return share.Value.Equal(lost.Value) }) {
+			t.Fatalf("reset %d leaves %d unrecorded shares, expected %d with the lost one", index, len(shares), index+1)
+		}
+		if others := protocoltest.Require(p.exportShare(repeated)).OtherGenerations; len(others) != index+1 {
+			t.Fatalf("the export after reset %d has %d other shares, expected %d", index, len(others), index+1)
+		}
+	}
+}
+
+func TestReshareOfAnotherBranchDeletesNoShareOfAnErasableEpoch(t *testing.T) {
+	f := newFixture(t)
+	issued := f.issueKeys(1)[0]
+	other, answerCount := *f, 0
+	other.outcomes = slices.Clone(f.outcomes)
+	other.commitUnanimous(f.cluster.NewReshare(issued.session, issued.record, 1))
+	keys := append(f.issueKeys(1), issued)
+	p := f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Second)
+	f.transmit = func(replica int, m message.Message) {
+		if response, isResponse := m.(*message.CertifiedOutcomeResponse); isResponse {
+			response.CertifiedOutcomes = other.certifyOutcomes(p.shares.GetProgress().PinnedSize, other.outcomes[1])
+			answerCount++
+		}
+		f.sendToOperator(f.cluster.Genesis.Referees[replica].Key, m)
+	}
+	p.erasure.erasableEpoch = 1
+	p.deleteIfSuperseded(issued.record.PublicKey)
+	f.loop.Advance(time.Second)
+	if answerCount == 0 {
+		t.Fatal("no replica has answered from the other branch")
+	}
+	p.requireShares(keys...)
 }
