@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -193,12 +194,14 @@ func (b *Bucket) WriteObject(ctx context.Context, name string, content []byte) e
 }
 
 // CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. A server
-// that ignores conditional writes replaces it instead, and one that refuses them stores nothing.
+// that ignores or refuses conditional writes replaces it instead.
 func (b *Bucket) CreateObject(ctx context.Context, name string, content []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	err := b.putObject(ctx, name, content, options)
-	if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusNotImplemented {
+		return b.WriteObject(ctx, name, content)
+	} else if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
 		if stored, readErr := b.ReadObject(ctx, name); readErr != nil || bytes.Equal(stored, content) {
 			return readErr
 		}
