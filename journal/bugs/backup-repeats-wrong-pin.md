@@ -16,10 +16,14 @@ The archiver has its own retries, and only the SDK's treated `ErrCertificateComm
 
 The archiver returns that error, unless the command has timed out.
 
+At first it did so under `--follow` too. One passing failure then ended the backups, and the systemd unit, which restarts after 5 s, repeated a wrong PIN faster than before. A failed signature of a backup's record was also repeated every second.
+
+A following archive now stays, and waits a minute, then an hour, and then twice as long each time, up to a day. It goes on copying while only its records fail. The delay is not in the certificate's source, because an hour is too long for an SDK that signs.
+
 ## Test
 
-`TestCertificateCommandIsRepeatedOnlyAfterItsTimeout` in `internal/replica/archive/archiver` fails without the fix.
+`TestCertificateCommandIsRepeatedOnlyAfterItsTimeout` and `TestFollowingArchiveOutlastsAFailedCommandAndRarelyRepeatsIt` in `internal/replica/archive/archiver` fail without the fixes.
 
 ## Cost
 
-`--follow` exits if the command fails at the daily renewal. A supervisor that restarts it repeats the command.
+A device that fails for over a minute stops the archive for at least an hour, unless someone restarts it. `KeyforgeArchiveBehind` fires meanwhile. A wrong PIN is tried for the third time after an hour, and for the tenth after three days, so an ignored alert can still lock a device.

@@ -14,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
+	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
@@ -65,6 +66,8 @@ type Archiver struct {
 	// requiredSize is the largest archive.VerifiedPage.RequiredSize that this Archiver has copied.
 	requiredSize uint64
 	submitCount  int
+	// recordBackoff is separate from the fetcher's, so that pages are copied while the key signs no record.
+	recordBackoff commandBackoff
 	// settledSize is the argument of archive.MayLackRelease. It is written after the replay of the entries that settle it.
 	settledSize atomic.Uint64
 }
@@ -75,6 +78,7 @@ func New(options Options) *Archiver {
 		clusterID: options.Genesis.ClusterID, logger: options.Logger, linkIndex: -1, pageTimeout: minPageTimeout,
 		secrets: secretReports{expected: options.Secret}, pageBytes: archive.MaxPageSize, timedOutLinks: make(map[int]bool),
 		failures: make([]linkFailure, options.Replicas.GetLinkCount()), uploadBytes: archive.MaxPageSize}}
+	a.recordBackoff.logger = options.Logger
 	if options.IsBucket {
 		a.fetcher.uploadBytes = minUploadBytes
 	}
@@ -196,7 +200,7 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 	a.submitCount++
 	backup, err := archive.SignRecord(view, a.options.Key)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", identity.ErrCertificateCommand, err)
 	}
 	command := state.NewCommand(time.Now(), backup)
 	return a.options.Replicas.SubmitBackupRecord(ctx, a.submitCount%a.options.Replicas.GetLinkCount(),
@@ -206,6 +210,7 @@ func (a *Archiver) submitRecord(ctx context.Context, view *ledger.View) error {
 // FollowLedger extends and records the archive until ctx ends or an error is permanent. It outlasts any outage.
 func (a *Archiver) FollowLedger(ctx context.Context) error {
 	a.fetcher.isFollowing, a.fetcher.logsFailures = true, true
+	a.fetcher.commandBackoff = &commandBackoff{logger: a.options.Logger}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.recordContinuously(ctx) })
 	group.Go(func() error {
@@ -251,7 +256,7 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 		isNeeded, pause := false, recordInterval
 		if view == nil {
 			view, pause = a.options.Archive.GetView(), pollInterval
-		} else if a.options.Key != nil {
+		} else if a.options.Key != nil && a.recordBackoff.getRemainingDelay() == 0 {
 			isNeeded, err = a.needsRecord(view, !time.Now().Before(nextListTime))
 		}
 		if err != nil {
@@ -265,7 +270,7 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 			nextCheckTime = time.Now().Add(max(minCheckInterval, periodicCheckPauseFactor*duration))
 			if isNeeded {
 				pause, nextListTime = max(pause, checkPauseFactor*duration), time.Now().Add(listRecordInterval)
-				a.logRecord(view.Size, a.submitRecord(ctx, view))
+				a.handleRecordResult(view.Size, a.submitRecord(ctx, view))
 			}
 		}
 		eventloop.SleepUnlessDone(ctx, pause)
@@ -273,10 +278,13 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 	return nil
 }
 
-func (a *Archiver) logRecord(size uint64, err error) {
-	if err != nil {
+func (a *Archiver) handleRecordResult(size uint64, err error) {
+	switch {
+	case isCommandFailure(err):
+		a.recordBackoff.addFailure(err)
+	case err != nil:
 		a.options.Logger.Warn("cannot record the archive; retrying", "entry_count", size, "error", err)
-	} else {
+	default:
 		a.options.Logger.Info("submitted the record of the archive", "entry_count", size)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/node/identity"
 	"github.com/fuller-keyforge/keyforge/internal/replica/archive"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -55,6 +54,8 @@ type fetcher struct {
 	// isFollowing makes the replicas report the archive's lag.
 	isFollowing  bool
 	logsFailures bool
+	// commandBackoff is nil if a failure of the certificate's command is permanent.
+	commandBackoff *commandBackoff
 
 	secrets     secretReports
 	linkIndex   int
@@ -82,7 +83,8 @@ type servedPage struct {
 }
 
 // fetchPage returns the next page, which may be empty, once two replicas agree on all that its entries do not prove.
-// It retries until ctx ends, most links refuse the archive or its certificate, or the certificate's command fails.
+// It retries until ctx ends, most links refuse the archive or its certificate, or the certificate's command fails
+// without a commandBackoff.
 func (f *fetcher) fetchPage(ctx context.Context) (*servedPage, error) {
 	var candidates []*servedPage
 	for {
@@ -136,7 +138,7 @@ func hasSameRecord(a, b *log.Entry) bool { return slices.Equal(a.Record, b.Recor
 
 // requestPage returns the first valid page of the following links.
 func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
-	for ctx.Err() == nil {
+	for f.commandBackoff.waitForRetry(ctx) {
 		if !f.selectLink() {
 			if err := f.handleFailureOfAllLinks(ctx); err != nil {
 				return nil, err
@@ -152,8 +154,10 @@ func (f *fetcher) requestPage(ctx context.Context) (*servedPage, error) {
 			return page, nil
 		case errors.Is(err, archive.ErrUnknownRecord):
 			return nil, err
-		case errors.Is(err, identity.ErrCertificateCommand) && !errors.Is(err, context.DeadlineExceeded):
-			return nil, err // Repeating a wrong PIN locks a device.
+		case isCommandFailure(err) && f.commandBackoff == nil:
+			return nil, err
+		case isCommandFailure(err):
+			f.commandBackoff.addFailure(err)
 		case ctx.Err() == nil:
 			if errors.Is(err, context.DeadlineExceeded) {
 				f.adaptToTimeout()
@@ -207,7 +211,11 @@ func (f *fetcher) reportSizeAndSleep(ctx context.Context, duration time.Duration
 	var reports sync.WaitGroup
 	for linkIndex := range f.failures {
 		request := f.newRequest(1)
-		reports.Go(func() { _, _ = f.replicas.ReadArchivePage(ctx, linkIndex, request) }) // requestPage logs failures.
+		reports.Go(func() {
+			if _, err := f.replicas.ReadArchivePage(ctx, linkIndex, request); isCommandFailure(err) {
+				f.commandBackoff.addFailure(err) // requestPage logs the other failures.
+			}
+		})
 	}
 	<-ctx.Done()
 	reports.Wait()

@@ -64,7 +64,9 @@ func FetchSecret(ctx context.Context, options Options) (*protocol.Secret, protoc
 	}
 	options.Archive, options.Secret = archive.NewUnreplayed(options.Genesis, nil), nil
 	f, linkCount := &New(options).fetcher, options.Replicas.GetLinkCount()
-	f.logsFailures = options.Timeout == 0
+	if options.Timeout == 0 {
+		f.logsFailures, f.commandBackoff = true, &commandBackoff{logger: options.Logger}
+	}
 	signers := make(map[uint8]bool)
 	for responseCount := 1; ; responseCount++ {
 		f.pageBytes = 1
