@@ -34,8 +34,12 @@ So the selection is also refused while a member of its set has an admission that
 - Such a restore waits up to 10 s for each group of absent operators. It still refuses if more than ten are absent, removed ones included. The manual describes how to reach 0.5.0 then.
 - A stuck cluster with an unwitnessed admission needs its small set or the last resort. A stuck referee of 0.5.0 refuses admissions once its read lease has expired, which takes 10 s.
 
-## Limits
+## Operators on two releases
 
-Before step 4, operators that restart during a disaster switch to this release, and the others do not. Neither restore then reaches a quorum until the others restart too. The guide now says so. On real processes, that restore, the recovery and the selection lost nothing. No message names the other release.
+Before step 4, operators that restarted during a disaster switched to this release, and the others did not, so neither restore reached a quorum. A restore answers probes as one replica. That now switches a node to this release, once no replica has reported the previous one in three consecutive probes. One compromised replica gains nothing by it: a node runs this release after any restart without a quorum, and returns when the replicas do.
+
+`TestSupervisorFollowsAMinorityThatNoReplicaOpposes` fails without that. On real processes, with 11 of 31 operators restarted, the first restore took 8 s and lost nothing.
+
+## Limits
 
 The bound of ten assumes that the selection's set has 31 members. It has fewer if unwitnessed entries leave under 21 operators, and is then as weak as the set after such a last resort.

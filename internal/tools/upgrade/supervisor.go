@@ -1,5 +1,5 @@
 // Package upgrade lets an operator or a coordinator install this release before the referee does. Until the ledger is
-// at protocol.LatestVersion, the node runs whichever program a majority of the replicas speak: this one, or the one
+// at protocol.LatestVersion, the node runs whichever program the replicas speak: this one, or the one
 // that the setting previous_program names. See journal/upgrade-to-version-6.md.
 package upgrade
 
@@ -19,8 +19,13 @@ import (
 const (
 	// probeInterval is the mean time between two probes of all replicas. It bounds what the switch adds to the outage.
 	probeInterval = 2 * time.Second
-	// replicaQuorum replicas decide, so no two of them can switch a node.
+	// replicaQuorum replicas decide at once, whatever the others respond.
 	replicaQuorum = protocol.RefereeCount/2 + 1
+	// Fewer replicas decide after minorityProbeCount consecutive probes in which none has responded with the running
+	// release. So a restore reaches every operator, and so do two replicas whose peers have moved.
+	minorityProbeCount = 3
+	// minPreviousCount keeps one compromised replica from starting the previous program on data of the latest version.
+	minPreviousCount = 2
 	// maxUndecidedProbeCount consecutive probes without a quorum cause a warning.
 	maxUndecidedProbeCount = 5
 )
@@ -67,7 +72,7 @@ func (s *supervisor) warnIfUndecided(counts probeCounts) {
 	if max(counts.previousCount, counts.currentCount) >= replicaQuorum {
 		s.undecidedProbeCount = 0
 	} else if s.undecidedProbeCount++; s.undecidedProbeCount == maxUndecidedProbeCount {
-		s.logger.Warn("fewer than three replicas respond with one release, so this node cannot select its program; "+
+		s.logger.Warn("fewer than three replicas respond with one release, so this node may run the wrong program; "+
 			"if replicas have moved, correct their addresses in the configuration and restart",
 			"failed_addresses", counts.failedAddresses)
 	}
@@ -76,8 +81,9 @@ func (s *supervisor) warnIfUndecided(counts probeCounts) {
 // superviseNode starts with this release unless a quorum speaks the previous one, because the node may have stored data
 // of the latest version.
 func (s *supervisor) superviseNode(ctx context.Context) error {
-	for counts := s.probeReplicas(ctx); ctx.Err() == nil; {
-		isPrevious, run := counts.previousCount >= replicaQuorum, s.runCurrent
+	counts := s.probeReplicas(ctx)
+	for isPrevious := counts.previousCount >= replicaQuorum; ctx.Err() == nil; isPrevious = !isPrevious {
+		run := s.runCurrent
 		if isPrevious {
 			run = s.runPrevious
 		}
@@ -102,14 +108,21 @@ func (s *supervisor) superviseNode(ctx context.Context) error {
 	return nil
 }
 
-// waitForSwitch returns the probe in which a quorum speaks the other program. mustSwitch is false if ctx ends first.
+// waitForSwitch returns the probe that selects the other program. mustSwitch is false if ctx ends first.
 func (s *supervisor) waitForSwitch(ctx context.Context, isPrevious bool) (counts probeCounts, mustSwitch bool) {
-	for eventloop.SleepUnlessDone(ctx, probeInterval/2+rand.N(probeInterval)) {
+	for unopposedCount := 0; eventloop.SleepUnlessDone(ctx, probeInterval/2+rand.N(probeInterval)); {
 		counts = s.probeReplicas(ctx)
 		s.warnIfUndecided(counts)
+		ownCount, otherCount, minOtherCount := counts.currentCount, counts.previousCount, minPreviousCount
+		if isPrevious {
+			ownCount, otherCount, minOtherCount = counts.previousCount, counts.currentCount, 1
+		}
+		if unopposedCount++; ownCount > 0 || otherCount < minOtherCount {
+			unopposedCount = 0
+		}
 		switch {
 		case ctx.Err() != nil:
-		case isPrevious && counts.currentCount >= replicaQuorum, !isPrevious && counts.previousCount >= replicaQuorum:
+		case otherCount >= replicaQuorum, unopposedCount >= minorityProbeCount:
 			return counts, true
 		case counts.selectedCount >= replicaQuorum:
 			if err := s.storeSelection(); err != nil {

@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 
 	"github.com/fuller-keyforge/keyforge/internal/node/config"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // runSupervisor answers the probes with counts, in order, and returns the starts, stops and stored selections.
@@ -95,7 +94,7 @@ func TestSupervisorWarnsOnceOfAddressesThatPreventAQuorum(t *testing.T) {
 		var output strings.Builder
 		s := &supervisor{logger: slog.New(slog.NewTextHandler(&output, nil)),
 			probeReplicas: func(context.Context) probeCounts {
-				return probeCounts{previousCount: 2, failedAddresses: []string{"a:1", "b:1", "c:1"}}
+				return probeCounts{previousCount: 1, currentCount: 1, failedAddresses: []string{"a:1", "b:1", "c:1"}}
 			}}
 		_, mustSwitch := s.waitForSwitch(ctx, false)
 		if mustSwitch || strings.Count(output.String(), `failed_addresses="[a:1 b:1 c:1]"`) != 1 {
@@ -104,15 +103,31 @@ func TestSupervisorWarnsOnceOfAddressesThatPreventAQuorum(t *testing.T) {
 	})
 }
 
-func TestKnownIssueThreeOutdatedAddressesPreventThePreviousProgram(t *testing.T) {
-	counts := probeCounts{previousCount: 2, failedAddresses: []string{"a:1", "b:1", "c:1"}}
-	events := runSupervisor(t, slices.Repeat([]probeCounts{counts}, 100)...)
-	knownissue.Bug{Name: "supervised-node-is-silently-offline"}.ExpectFailure(t, func() error {
-		if !slices.Contains(events, "start previous") {
-			return fmt.Errorf("the events are %q, expected a start of the previous program", events)
+func TestSupervisorFollowsAMinorityThatNoReplicaOpposes(t *testing.T) {
+	const switched = "start previous, stop previous, start current, stop current"
+	previous, restore := probeCounts{previousCount: 5}, probeCounts{currentCount: 1}
+	for name, test := range map[string]struct {
+		first    probeCounts
+		repeated []probeCounts
+		expected string
+	}{
+		"three outdated addresses": {probeCounts{previousCount: 2}, []probeCounts{{previousCount: 2}},
+			"start current, stop current, start previous, stop previous"},
+		"one restore":          {previous, []probeCounts{restore}, switched},
+		"one previous replica": {probeCounts{}, []probeCounts{{previousCount: 1}}, "start current, stop current"},
+		"opposed previous release": {restore, []probeCounts{{previousCount: 2, currentCount: 1}},
+			"start current, stop current"},
+		"opposed current release": {previous, []probeCounts{{previousCount: 1, currentCount: 2}},
+			"start previous, stop previous"},
+		"occasional timeouts": {previous, []probeCounts{restore, restore, previous}, "start previous, stop previous"},
+		"after the selection": {restore, []probeCounts{{currentCount: 3, selectedCount: 3}, {previousCount: 2},
+			{previousCount: 2}, {previousCount: 2}}, "start current, store, stop current"},
+	} {
+		counts := append([]probeCounts{test.first}, slices.Repeat(test.repeated, 20)...)
+		if events := strings.Join(runSupervisor(t, counts...), ", "); events != test.expected {
+			t.Errorf("%s: the events are %q, expected %q", name, events, test.expected)
 		}
-		return nil
-	})
+	}
 }
 
 func TestThisReleaseRefusesToRunAsThePreviousProgram(t *testing.T) {
