@@ -2,6 +2,7 @@ package refereed_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // A second archive is extended after two rounds of pruning, and a disaster can end that after any page.
@@ -50,4 +52,31 @@ func TestArchiveThatEndsBeforeAPruneListRestoresItsEarlierEntries(t *testing.T) 
 				expectedSize)
 		}
 	}
+}
+
+func TestKnownIssueDamageAmongStubsLosesEarlierKeys(t *testing.T) {
+	f := ledgertest.NewFixture(protocoltest.NewCluster(4, 4, 3), kvtest.NewMemory())
+	f.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	f.IssueKey("reshared", group.Ed25519)
+	f.ReshareKey("reshared", 1)
+	f.IssueKey("intact", group.Ed25519)
+	intactSize := f.GetView().Size
+	f.ReshareKey("reshared", 1)
+	f.PruneEntries()
+	copied := archivetest.NewMemory(f.Genesis)
+	protocoltest.Require(0, copied.CopyLog(ledgertest.CertifyView(f.GetView(), record.CertificationQuorum), 1))
+	copied.Pages = copied.Pages[:intactSize-1] // Each page has one entry.
+	path := filepath.Join(t.TempDir(), "backup")
+	protocoltest.Require(0, os.WriteFile(path, copied.EncodeFile(), 0o600))
+	report, err := refereed.RestoreBackup(t.Context(), f.Genesis, refereed.RestoreOptions{ArchiveKey: archivetest.Key},
+		path, t.TempDir())
+	if err != nil || !errors.Is(report.Damage, archive.ErrDamaged) {
+		t.Fatalf("the report is %+v and the error %v, expected damage", report, err)
+	}
+	knownissue.Bug{Name: "damage-among-stubs-loses-earlier-keys"}.ExpectFailure(t, func() error {
+		if report.KeyCount != 2 {
+			return fmt.Errorf("%d keys restore, expected the 2 that precede the damage", report.KeyCount)
+		}
+		return nil
+	})
 }
