@@ -128,3 +128,18 @@ func TestBatchNeedsACheckpointWithValidSignatures(t *testing.T) {
 		})
 	}
 }
+
+func TestLookupOfAChallengeDoublesItsRetryDelay(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess(kvtest.NewMemory())
+	f.loop.Advance(time.Second)
+	key := f.issueWhileAbsent(true)
+	f.transmit = func(int, message.Message) {}
+	p.HandleMessage(f.cluster.Genesis.Referees[0].Key, &message.PossessionChallenge{SessionID: key.session.SessionID,
+		PublicKey: key.record.PublicKey})
+	f.loop.Advance(2 * fetchTimeout)
+	// The queries are sent after 0, 0.25, 0.5, 1, 2 and 4 s. The last delay ends at the timeout.
+	if count := len(listReceived[*message.CertifiedOutcomeQuery](f)); count != 6 || len(p.lookups) > 0 {
+		t.Errorf("the operator has sent %d queries, and has %d lookups, expected 6 and 0", count, len(p.lookups))
+	}
+}

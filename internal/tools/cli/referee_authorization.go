@@ -60,8 +60,10 @@ func authorizeRecovery(
 		} else {
 			err = call.approveAndUpdate(ctx, proposal, path)
 		}
-		return nil, cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
-			"this command", path, protocol.FormatCount(missingCount, "signature", "signatures")))
+		if missingCount = proposal.CountMissingSignatures(); err != nil || missingCount > 0 { // Others may have signed.
+			return nil, cmp.Or(err, fmt.Errorf("%s lacks %s: collect them with `keyforge admin approve`, and repeat "+
+				"this command", path, protocol.FormatCount(missingCount, "signature", "signatures")))
+		}
 	}
 	return proposal.Changes[0].GetSignedAction(), nil
 }

@@ -76,7 +76,12 @@ func (r *stubReplica) RecoverReplica(
 
 // startStubReplicas returns an administrator's invocation, whose replicas serve a ledger of restartTerm.
 func startStubReplicas(t *testing.T, restartTerm uint64, hasAcceptedLoss bool) (*clientInvocation, []*stubReplica) {
-	genesis := protocoltest.NewCluster(4, 4, 3).Genesis
+	return startStubCluster(t, protocoltest.NewCluster(4, 4, 3).Genesis, restartTerm, hasAcceptedLoss)
+}
+
+func startStubCluster(
+	t *testing.T, genesis *protocol.Genesis, restartTerm uint64, hasAcceptedLoss bool,
+) (*clientInvocation, []*stubReplica) {
 	credentials := protocoltest.Require(identity.NewClientCredentials("administrator",
 		protocoltest.NewKey(genesis.Administrators[0].Name)))
 	settings := client.Config{Genesis: protocoltest.EncodeGenesis(genesis),
