@@ -95,19 +95,34 @@ func (c *Client) copyKeyFile(ctx context.Context, vaultID string, output io.Writ
 }
 
 // ExportLedger streams the whole ledger to output. Package verify checks it. If its replica is lost, another one
-// completes the file. An error leaves a truncated file, which the checker refuses.
+// completes the file or, if it has pruned entries meanwhile, starts again like StreamKeyFile. An error leaves a
+// truncated file, which the checker refuses.
 func (c *Client) ExportLedger(ctx context.Context, output io.Writer) error {
-	return c.exportLedger(ctx, newLedgerSplicer(output))
+	return c.exportLedger(ctx, output, false)
 }
 
 // ExportLedgerWithRecoveryData is ExportLedger with all that operators need to derive their shares offline.
 func (c *Client) ExportLedgerWithRecoveryData(ctx context.Context, output io.Writer) error {
-	splicer := newLedgerSplicer(output)
-	splicer.hasRecoveryData = true
-	return c.exportLedger(ctx, splicer)
+	return c.exportLedger(ctx, output, true)
 }
 
-func (c *Client) exportLedger(ctx context.Context, splicer *ledgerSplicer) error {
+func (c *Client) exportLedger(ctx context.Context, output io.Writer, hasRecoveryData bool) error {
+	rewindable := newRewindableOutput(output)
+	if rewindable == nil {
+		return c.spliceLedger(ctx, output, hasRecoveryData)
+	}
+	for {
+		if err := c.spliceLedger(ctx, rewindable, hasRecoveryData); !errors.Is(err, errExportPruned) {
+			return err
+		} else if err := rewindable.removeWrittenBytes(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) spliceLedger(ctx context.Context, output io.Writer, hasRecoveryData bool) error {
+	splicer := newLedgerSplicer(output)
+	splicer.hasRecoveryData = hasRecoveryData
 	openStream := func(ctx context.Context, service serviceClient,
 		pin *keyforgev1.Pin) (*connect.ServerStreamForClient[keyforgev1.ExportLedgerResponse], error) {
 		request := &keyforgev1.ExportLedgerRequest{Pin: pin, IncludeRecoveryData: splicer.hasRecoveryData}

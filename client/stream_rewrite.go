@@ -16,6 +16,17 @@ type rewindableOutput struct {
 	writtenSize int64
 }
 
+// newRewindableOutput returns nil unless output can be truncated.
+func newRewindableOutput(output io.Writer) *rewindableOutput {
+	file, isFile := output.(truncatableFile)
+	if !isFile {
+		return nil
+	} else if _, err := file.Seek(0, io.SeekCurrent); err != nil { // It is a pipe, a socket or a terminal.
+		return nil
+	}
+	return &rewindableOutput{file: file}
+}
+
 func (o *rewindableOutput) Write(data []byte) (int, error) {
 	count, err := o.file.Write(data)
 	o.writtenSize += int64(count)
@@ -40,13 +51,10 @@ func (o *rewindableOutput) removeWrittenBytes() error {
 func (c *Client) rewriteLostStream(
 	ctx context.Context, output io.Writer, copyStream func(context.Context, io.Writer) error,
 ) error {
-	file, isFile := output.(truncatableFile)
-	if !isFile {
-		return copyStream(ctx, output)
-	} else if _, err := file.Seek(0, io.SeekCurrent); err != nil { // It is a pipe, a socket or a terminal.
+	rewindable := newRewindableOutput(output)
+	if rewindable == nil {
 		return copyStream(ctx, output)
 	}
-	rewindable := &rewindableOutput{file: file}
 	return c.repeatLostStream(ctx, func(ctx context.Context) (bool, error) {
 		if err := rewindable.removeWrittenBytes(); err != nil {
 			return false, err

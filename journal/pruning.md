@@ -47,5 +47,5 @@ A deletion of 20 bytes frees 9 KB, so Pebble sees no reason to compact it. Repli
 
 - Evidence is self-contained, and convicts after pruning too. For the offenses that only a session's record shows, the leader [waits for the members' checks](bugs/pruning-hides-an-offense.md).
 - Tenants' redraw requests, aborted sessions and reshares from before protocol version 3 stay.
-- A ledger export cannot continue on another replica if a prune record lies between the two starts.
+- A ledger export cannot continue on another replica if a prune record lies between the two starts. Into a regular file, it starts again.
 - The simulation prunes in one seed of thirteen. `TestPrunedClusterKeepsEveryKeyWithoutItsArchive` does so with real processes.

@@ -18,7 +18,7 @@ Nothing locked the file between its last read and its replacement. The administr
 
 ## Test
 
-`approvals.txtar` and `administration.txtar` approve concurrently, and fail without the fix. `TestConcurrentUpdatesAreAllKept` and `TestApprovalsOfTwoCopiesAreJoined` cover the parts.
+`approvals.txtar` and `administration.txtar` approve concurrently, and fail without the fix. `TestConcurrentUpdatesAreAllKept` and `TestApprovalsOfTwoCopiesAreJoined` cover the parts. `TestRecoveryKeepsAnApprovalThatIsWrittenMeanwhile` covers `recover --proposal`. It showed that the command counted the missing signatures before the join, which is fixed too.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Both commands make a regular output file owner-only before they print a share, a
 
 ## Test
 
-`ecdsa.txtar` checks the mode under umask 022, and fails without the fix.
+`ecdsa.txtar` and `hsm.txtar` check the modes under umask 022, and fail without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ They also take the names in a last resort, without a grace period, because no se
 
 ## Test
 
-`TestHoldersRefuseAReshareToAnOperatorThatALastResortRetired` in `internal/replica/referee/sessions`.
+`TestHoldersRefuseAReshareToAnOperatorThatALastResortRetired` in `internal/replica/referee/sessions`, and `TestStartAddsTheRetirementsOfALastResortThatThePreviousReleaseHasCopied`.
 
 ## Cost
 

@@ -15,7 +15,9 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
 	"github.com/fuller-keyforge/keyforge/internal/network/nettest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
@@ -145,6 +147,32 @@ func TestStreamIntoAFileStartsAgainOnAnotherReplica(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLedgerExportIntoAFileStartsAgainAfterAPrune(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		alice, path := s.connectExporter(t), filepath.Join(t.TempDir(), "file")
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+		s.fixture.ReshareKey("0", 3)
+		file := protocoltest.Require(os.Create(path))
+		defer file.Close()
+		s.loseExportingReplica()
+		var sizeAtPrune atomic.Int64
+		time.AfterFunc(4*time.Second+time.Millisecond, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			sizeAtPrune.Store(protocoltest.Require(file.Stat()).Size())
+			s.fixture.PruneEntries()
+		})
+		requireSuccess(t, alice.ExportLedger(t.Context(), file))
+		var expected bytes.Buffer
+		requireSuccess(t, s.connectClient(t, "alice", s.endpoints[1]).ExportLedger(t.Context(), &expected))
+		if actual := protocoltest.Require(os.ReadFile(path)); !bytes.Equal(actual, expected.Bytes()) ||
+			!bytes.Contains(actual, []byte("prune_index")) || sizeAtPrune.Load() == 0 {
+			t.Errorf("the file had %d bytes at the prune, and has %d, expected the %d of a pruned ledger", sizeAtPrune.Load(),
+				len(actual), expected.Len())
+		}
+	})
 }
 
 func TestStreamsWithoutAFailoverFailWithTheirReplica(t *testing.T) {

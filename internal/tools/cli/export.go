@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -50,10 +51,15 @@ func newLedgerCommand() *cobra.Command {
 		ctx, progress, cancel := withProgressTimeout(ctx, call.timeout)
 		defer cancel()
 		writeLedger := func(output io.Writer) error {
-			if includeRecoveryData {
-				return call.client.ExportLedgerWithRecoveryData(ctx, progressWriter{output, progress})
+			if file, isFile := output.(*os.File); isFile {
+				output = progressFile{progressWriter{file, progress}, file}
+			} else {
+				output = progressWriter{output, progress}
 			}
-			return call.client.ExportLedger(ctx, progressWriter{output, progress})
+			if includeRecoveryData {
+				return call.client.ExportLedgerWithRecoveryData(ctx, output)
+			}
+			return call.client.ExportLedger(ctx, output)
 		}
 		if archiveName != "" {
 			return call.exportWithHistory(ctx, archiveName, writeLedger)

@@ -63,3 +63,14 @@ func (w progressWriter) Write(data []byte) (count int, err error) {
 	})
 	return count, err
 }
+
+// progressFile is a progressWriter that the client can truncate.
+type progressFile struct {
+	progressWriter
+	truncatable
+}
+
+type truncatable interface {
+	io.Seeker
+	Truncate(size int64) error
+}
