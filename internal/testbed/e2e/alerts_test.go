@@ -78,8 +78,7 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilClear()
 	// The pool has no spare operator, so repair cannot restore the margin.
 	checkOutage(operators[:6], nil, "KeyforgeOperatorsOffline", "KeyforgeKeysBelowMargin")
-	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold", "KeyforgeKeysCannotSign", "KeyforgeCannotIssue",
-		"KeyforgeTooFewWitnesses")
+	checkOutage(operators[:11], nil, "KeyforgeKeysCannotSign", "KeyforgeCannotIssue", "KeyforgeTooFewWitnesses")
 
 	// Lost operators leave the witness set, but those whose stores fail keep their seats.
 	for _, node := range operators[:6] {
@@ -162,6 +161,10 @@ func TestEachAlertFiresUnderItsFaultAndClears(t *testing.T) {
 	p.waitUntilFiring(nil, "KeyforgeBackupNotCovered")
 	startFollowingArchive(ctx, t, archiveDirectory, c.GetProfilePath())
 	p.waitUntilClear()
+
+	// The ledger records the loss of 11 members only if the other operators are a quorum of witnesses.
+	newLifecycle(ctx, t, c).joinWitnesses()
+	checkOutage(operators[:11], nil, "KeyforgeKeysBelowThreshold")
 
 	for _, name := range listAlertNames(t) {
 		if !slices.Contains(p.checkedAlerts, name) {
