@@ -14,7 +14,7 @@ Those tests read through the page cache.
 
 ## Fix
 
-`fileiotest.RecordSyncs` stops each `fsync` of one thread with a seccomp filter, and records the file's size or the directory's entries at that moment. The product needs no hook. CI still does not use the promise check's `--power-loss`.
+`fileiotest.RecordSyncs` stops each `fsync` of one thread with a seccomp filter, and records the file's size or the directory's entries at that moment. The product needs no hook. CI's seed of the promise check now has `--power-loss` too.
 
 ## Test
 

@@ -127,10 +127,12 @@ class Context:
             )
         if "address" in call.details:
             yield Observation(
-                "state",
+                "open state",
                 ledger.vault_states[self.get_public_key(call.tenant, request["vault_id"])],
                 lambda value: value.name == "open",
             )
+            if not request.get("allows_no_key"):  # The command only warns.
+                yield Observation("active key", ledger.credentials[call.tenant], lambda value: bool(value.active_key))
         if call.credentials:
             yield Observation("credentials", ledger.credentials[call.tenant], lambda value: value == call.credentials)
         if (verdicts := call.verdicts) is not None:

@@ -10,8 +10,11 @@ from checking.timelines import group_by
 from history import (
     COMMITTEE_SIZE,
     THRESHOLD,
+    Fault,
     Key,
 )
+
+RETURN_SECONDS = 5  # After a fault, an operator can count as offline for this long.
 
 
 def check_key_contents(context: Context) -> Iterator[Violation]:
@@ -133,6 +136,32 @@ def check_committees(context: Context) -> Iterator[Violation]:
                 )
 
 
+def list_exempt_operators(context: Context, outage: Fault) -> set[str]:
+    """Return those that can be lost during outage: by cheating, or because an earlier fault has used up their time."""
+    return set(context.history.cheaters).union(
+        *(
+            fault.nodes
+            for fault in context.history.faults
+            if context.history.has_lost_after and fault.start < outage.start < fault.end + RETURN_SECONDS
+        )
+    )
+
+
+def check_losses(context: Context) -> Iterator[Violation]:
+    """repair.lost_after does not run without a quorum of witnesses."""
+    ledger = context.ledger
+    for fault in context.history.faults:
+        start, end = fault.witness_outage or (0, 0)
+        for record in ledger.by_kind["availability"]:
+            lost_names = {ledger.operator_names[operator] for operator in record.lost_operators}
+            if start < record.time < end and (names := lost_names - list_exempt_operators(context, fault)):
+                yield Violation(
+                    "L10/lost-during-outage",
+                    f"ledger index {record.index} records {sorted(names)} as lost, {record.time - start:.1f} s after "
+                    "the witnesses had lost their quorum",
+                )
+
+
 def check_repairs(context: Context) -> Iterator[Violation]:
     ledger = context.ledger
     for record in ledger.by_kind["complete_retirement"]:
@@ -161,4 +190,4 @@ def check_repairs(context: Context) -> Iterator[Violation]:
                 yield Violation("L11/unrotated-key", f"{key} precedes a rotation of the pool")
 
 
-CHECKS = [check_key_contents, check_key_records, check_issue_records, check_committees, check_repairs]
+CHECKS = [check_key_contents, check_key_records, check_issue_records, check_committees, check_losses, check_repairs]

@@ -1,4 +1,4 @@
-"""Changes one element of a real history for each rule, and requires that the rule reports it."""
+"""Changes one element of a real history for each rule, and requires that the rule fails the run."""
 
 import concurrent.futures
 import dataclasses
@@ -40,7 +40,8 @@ def plant_violation(rule: str) -> str:
     outcome = "without a target"
     for changed_history in list_changed_histories(history, plant):
         violations = check_history(changed_history, CHECKS_BY_RULE[rule])
-        if any(violation.rule == rule and violation.message not in known_messages for violation in violations):
+        failures = [violation for violation in violations if violation.rule == rule and not violation.limit]
+        if any(violation.message not in known_messages for violation in failures):
             return "reported"
         outcome = "missed"
     return outcome

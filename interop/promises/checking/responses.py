@@ -17,6 +17,8 @@ def check_linearizability(context: Context) -> Iterator[Violation]:
         "generation": "K3/stale-generation",
         "absence": "K3/missing-key",
         "state": "K3/stale-state",
+        "open state": "C9/address-of-closed-vault",
+        "active key": "C9/unspendable-address",
         "credentials": "S5/stale-credentials",
         "verdicts": "B5c/stale-verdicts",
         "certificate": "A6/revoked-certificate",
@@ -69,7 +71,7 @@ def check_subjects(context: Context) -> Iterator[Violation]:
         if "address" in call.details and not is_address_of_key(
             request["chain"],
             call.details["address"],
-            bytes.fromhex(context.get_public_key(call.tenant, request["vault_id"])),
+            bytes.fromhex(request.get("child_key") or context.get_public_key(call.tenant, request["vault_id"])),
         ):
             yield Violation("C9/wrong-address", f"{describe_call(call)} returned {call.details['address']}")
 

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 from checking.context import Context, Violation, describe_call, format_time
 from checking.timelines import CLOCK_TOLERANCE, group_by
 from cluster.cheaters import DEALER_BEHAVIORS, PROVABLE_BEHAVIORS, RUNNER_BEHAVIORS
-from history import (
-    COMMITTEE_SIZE,
-    Cheat,
-)
+from history import MIN_FAULTLESS_KEY_COUNT, Cheat
+
+MAX_EXCLUDING_FRACTION = 0.5
 
 
 def check_verdict_order(context: Context) -> Iterator[Violation]:
@@ -102,21 +101,25 @@ def check_cheaters(context: Context) -> Iterator[Violation]:
 
 
 def check_exclusions(context: Context) -> Iterator[Violation]:
-    lying_sessions = list_sessions_of_lying_runners(context)
+    """A late dealer explains single exclusions. It does not explain them in most keys of honest runners."""
+    lying_sessions, sessions, exclusions = list_sessions_of_lying_runners(context), set[str](), dict[str, str]()
     for key in context.keys:
         record = context.ledger.find_record(key.ledger_index)
-        if (
-            key.generation
-            or not record
-            or len(key.qualified) == COMMITTEE_SIZE
-            or context.has_fault(record.time - 5, record.time)
-        ):
+        if key.generation or not record or context.has_fault(record.time - 5, record.time):
             continue
+        sessions.add(key.session_id)
         if names := set(key.committee) - set(key.list_dealers()) - set(context.history.cheaters):
+            exclusions[key.session_id] = f"without a fault, {key} excludes the honest dealers {sorted(names)}"
+    key_count, exclusion_count = len(sessions - lying_sessions), len(exclusions.keys() - lying_sessions)
+    is_systematic = key_count >= MIN_FAULTLESS_KEY_COUNT and exclusion_count > MAX_EXCLUDING_FRACTION * key_count
+    for session_id, message in exclusions.items():
+        if session_id in lying_sessions:
+            yield Violation("B9/excluded-dealer", message, "lying-runner-excludes-dealers")
+        else:
             yield Violation(
                 "B9/excluded-dealer",
-                f"without a fault, {key} excludes the honest dealers {sorted(names)}",
-                "lying-runner-excludes-dealers" if key.session_id in lying_sessions else "slow-dealer-is-left-out",
+                f"{message}; {exclusion_count} of {key_count} such keys exclude one",
+                "" if is_systematic else "slow-dealer-is-left-out",
             )
 
 

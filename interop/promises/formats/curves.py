@@ -1,4 +1,4 @@
-"""Ed25519 and secp256k1 on Python's integers. The arithmetic is variable-time: use it only in tests."""
+"""Ed25519, secp256k1 and P-256 on Python's integers. The arithmetic is variable-time: use it only in tests."""
 
 import abc
 import functools
@@ -127,7 +127,36 @@ class Secp256k1(Curve):
         return bytes([2 + y % 2]) + x.to_bytes(32, "big")
 
 
-ED25519, SECP256K1 = Ed25519(), Secp256k1()
+class P256(Curve):
+    """Points are in affine coordinates, and their encoding is uncompressed."""
+
+    prime = 2**256 - 2**224 + 2**192 + 2**96 - 1
+    order = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
+    identity = ()
+    byte_order = "big"
+    generator_hex = (
+        "046b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296"
+        "4fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5"
+    )
+
+    def add_points(self, left: Point, right: Point) -> Point:
+        if not left or not right:
+            return left or right
+        (x1, y1), (x2, y2), p = left, right, self.prime
+        if x1 == x2 and y1 != y2:
+            return self.identity
+        slope = (3 * x1 * x1 - 3) * pow(2 * y1, -1, p) if x1 == x2 else (y2 - y1) * pow(x2 - x1, -1, p)
+        x = (slope * slope - x1 - x2) % p
+        return x, (slope * (x1 - x) - y1) % p
+
+    def decode_point(self, data: bytes) -> Point:
+        return int.from_bytes(data[1:33], "big"), int.from_bytes(data[33:], "big")
+
+    def encode_point(self, point: Point) -> bytes:
+        return b"\4" + b"".join(coordinate.to_bytes(32, "big") for coordinate in point)
+
+
+ED25519, SECP256K1, SECP256R1 = Ed25519(), Secp256k1(), P256()
 CURVES: dict[str, Curve] = {"ed25519": ED25519, "secp256k1": SECP256K1}
 
 

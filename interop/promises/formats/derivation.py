@@ -13,6 +13,10 @@ def hash_tagged(tag: bytes, data: bytes) -> bytes:
     return hashlib.sha256(hashlib.sha256(tag).digest() * 2 + data).digest()
 
 
+def compute_key_hash(public_key: bytes) -> bytes:
+    return hashlib.new("ripemd160", hashlib.sha256(public_key).digest()).digest()
+
+
 def add_tweak(public_key: bytes, tweak: bytes) -> bytes:
     """Return the compressed public_key plus tweak times the generator."""
     return SECP256K1.encode_point(
@@ -49,6 +53,5 @@ def is_address_of_key(chain: str, address: str, public_key: bytes) -> bool:
         return decode_digits(BASE58_DIGITS, address) == int.from_bytes(public_key, "big")
     program = decode_digits(BECH32_DIGITS, address[4:-6])
     if chain == "bitcoin-segwit":
-        key_hash = hashlib.new("ripemd160", hashlib.sha256(public_key).digest()).digest()
-        return address.startswith("bc1q") and program == int.from_bytes(key_hash, "big")
+        return address.startswith("bc1q") and program == int.from_bytes(compute_key_hash(public_key), "big")
     return address.startswith("bc1p") and program >> 4 == int.from_bytes(derive_output_key(public_key), "big")

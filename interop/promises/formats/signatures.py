@@ -1,17 +1,20 @@
-"""The verification of RFC 8032, BIP 340 and ECDSA signatures, and the clients' Ed25519 keys."""
+"""The verification of RFC 8032, BIP 340 and ECDSA signatures, and the clients' keys."""
 
 import base64
 import functools
 import hashlib
 import os
 import pathlib
+import secrets
 
-from formats.curves import ED25519, SECP256K1
+from formats.curves import ED25519, SECP256K1, SECP256R1
 from formats.derivation import hash_tagged
 from formats.encoding import encode_base64
 
 PKCS8_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
 SPKI_PREFIX = bytes.fromhex("302a300506032b6570032100")
+P256_PKCS8_PREFIX = bytes.fromhex("3041020100301306072a8648ce3d020106082a8648ce3d030107042730250201010420")
+P256_SPKI_PREFIX = bytes.fromhex("3059301306072a8648ce3d020106082a8648ce3d030107034200")
 
 
 @functools.cache
@@ -74,3 +77,28 @@ class Signer:
 
     def create_signature_field(self, digest: bytes) -> dict[str, str]:
         return {"key": encode_base64(self.public_key), "value": self.sign_digest(digest)}
+
+
+def encode_der_element(tag: int, content: bytes) -> bytes:
+    return bytes([tag, len(content)]) + content
+
+
+class P256Signer(Signer):
+    """A new P-256 key, which is written to path and public_path."""
+
+    def __init__(self, path: pathlib.Path) -> None:
+        self.path = path
+        self.public_path = path.with_name(path.name + ".pub")
+        self.scalar = 1 + secrets.randbelow(SECP256R1.order - 1)
+        self.public_key = SECP256R1.encode_point(SECP256R1.multiply_generator(self.scalar))
+        self.public_key_hex = self.public_key.hex()
+        write_pem_file(path, "PRIVATE KEY", P256_PKCS8_PREFIX + self.scalar.to_bytes(32, "big"))
+        write_pem_file(self.public_path, "PUBLIC KEY", P256_SPKI_PREFIX + self.public_key)
+
+    def sign_digest(self, digest: bytes) -> str:
+        """Each signature of one digest differs, and s is in either half."""
+        order, nonce = SECP256R1.order, 1 + secrets.randbelow(SECP256R1.order - 1)
+        r = SECP256R1.multiply_generator(nonce)[0] % order
+        s = (SECP256R1.decode_scalar(digest) + r * self.scalar) * pow(nonce, -1, order) % order
+        integers = (encode_der_element(2, value.to_bytes(value.bit_length() // 8 + 1, "big")) for value in (r, s))
+        return encode_base64(encode_der_element(0x30, b"".join(integers)))

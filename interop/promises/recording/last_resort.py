@@ -24,7 +24,8 @@ from recording.tenants import Link, Tenant
 from recording.threads import AbortedRunError, Loop, map_in_parallel
 
 LOST_SECONDS = 8
-PROPAGATION_SECONDS = 7  # docs/disaster-recovery.md, Limits: a key of the last 6 s may lack stored shares.
+PROPAGATION_SECONDS = 7  # docs/disaster-recovery.md, Limits: a create waits for the shares of only 21 members.
+RESCUED_KEY_COUNT = 4
 SIGNING_KEY_COUNT = 40
 
 
@@ -92,17 +93,22 @@ class LastResort:
             keys = self.run_command(tenant.identity, "key", "list")
             self.get_key_file(tenant).write_text("".join(json.dumps(key) + "\n" for key in keys))
 
-    def destroy_and_recover(self) -> None:
-        """Every node is killed, and loses its replica's disk or its witness store."""
+    def destroy_and_recover(self, has_old_disks: bool) -> None:
+        """Every node is killed, and loses its replica's disk or its witness store.
+
+        With has_old_disks, the replicas first run on their snapshots, which the empty stores must not confirm.
+        """
         cluster, administrator = self.cluster, self.administration.administrator
         nodes = [node for node in cluster.list_nodes() if node.process]
         self.run.record_fault("last_resort", nodes)
         cluster.cut_power(nodes)
-        for node in cluster.replicas:
-            node.replace_disk()
         for node in cluster.operators:
             node.delete_witness_store()
         start_nodes(node for node in nodes if node.role != "referee")
+        if has_old_disks:
+            self.disasters.run_old_disks()
+        for node in cluster.replicas:
+            node.replace_disk()
         result = cluster.run_program(
             *("referee", "restore", self.archive.directory, "--fence", self.disasters.sign_fence()),
             *("--config", self.generator.choice(cluster.replicas).config_file),
@@ -111,13 +117,13 @@ class LastResort:
             "D5", "a restore without witness stores refuses", result.returncode != 1 and result.stdout + result.stderr
         )
         self.disasters.start_waiting_replicas()
-        self.disasters.run_step(
-            "D9", "referee", "recover", "--accept-loss", "--profile", administrator.profile_file, "--timeout", "90s"
-        )
+        self.disasters.recover_referee("D9", "--accept-loss")
         self.run.wait_for_readiness(cluster.replicas, "the last resort", "D9")
         self.run_command(self.run.observer, "key", "reconcile", "--accept-loss")
         # The first administrator is also a tenant, for which this fails after it has reset the checkpoint.
         cluster.run_program("key", "reconcile", "--accept-loss", "--profile", administrator.profile_file)
+        if approver := self.administration.approver:
+            self.run_command(approver, "key", "reconcile", "--accept-loss")
         for command, arguments in list(self.administration.commands):
             self.expect_nothing(
                 f"`admin {command}` can be repeated", not self.administration.run_command(command, *arguments)
@@ -196,8 +202,13 @@ class LastResort:
             {row["public_key"] for row in differences if row["difference"] == "lost"}
             ^ {key.public_key for key in lost_keys if key.tenant == tenant.name},
         )
+        self.resume_tenant(tenant)
+
+    def resume_tenant(self, tenant: Tenant) -> None:
         if not tenant.link:
-            self.run_command(self.administration.administrator, "admin", "resume-tenant", tenant.name)
+            self.expect_nothing(
+                "`admin resume-tenant` succeeds", not self.administration.run_command("resume-tenant", tenant.name)
+            )
         flags = ["--recovery-key", tenant.recovery_key.path] if tenant.link else []
         self.run_command(tenant.identity, "key", "reconcile", self.get_key_file(tenant), "--accept-loss", *flags)
 
@@ -269,6 +280,17 @@ class LastResort:
             ],
         )
 
+    def repeat_last_resort(self) -> None:
+        """Lose a rotation of the pool with its reshares, so that the operators are reset a second time."""
+        self.extend_archive()
+        self.administration.rotate_pool()
+        time.sleep(self.generator.uniform(1, LOST_SECONDS))
+        self.administration.commands.clear()
+        self.destroy_and_recover(has_old_disks=False)
+        self.reset_operators()
+        for tenant in self.tenants.values():
+            self.resume_tenant(tenant)
+
     def run_steps(self) -> None:
         saved_keys = self.list_keys()
         signing_keys = [key for key, state in saved_keys.values() if state == "open" and self.tenants[key.tenant].link]
@@ -276,12 +298,13 @@ class LastResort:
         self.extend_archive()
         lost_requests = self.sign_once_per_tenant(signing_keys)
         enrolled_tenants = [tenant for tenant in self.tenants.values() if tenant.link]
+        self.disasters.take_snapshots()
         self.commit_lost_records()
         for tenant in set(self.tenants.values()) - set(enrolled_tenants):  # Its enrollment may be lost.
             tenant.link = None
         links = {tenant: tenant.link for tenant in self.tenants.values() if tenant.link}
         lost_keys = [key for public_key, (key, _) in self.list_keys().items() if public_key not in saved_keys]
-        self.destroy_and_recover()
+        self.destroy_and_recover(has_old_disks=True)
         self.reset_operators()
         self.audit.operators = self.run.list_honest_operators()
         self.expect_nothing(
@@ -296,8 +319,11 @@ class LastResort:
             if tenant in links:
                 self.check_links(tenant, links[tenant], own_keys)
         self.check_request_ids(kept_requests, lost_requests)
-        lost_keys = [key for key in lost_keys if key.vault_id == "lost"]
-        map_in_parallel(self.replace_key, lost_keys)
+        replaced_keys = [key for key in lost_keys if key.vault_id == "lost"]
+        other_keys = [key for key in lost_keys if key.vault_id != "lost" and key.tenant != "tenant-3"]
+        lost_keys = replaced_keys + sample_keys(other_keys, RESCUED_KEY_COUNT)
+        self.rescue_key(self.generator.choice(lost_keys))
+        map_in_parallel(self.replace_key, replaced_keys)
         self.check_signatures(signing_keys)
         # The shares of lost keys must outlast the erasure of their epochs, and a further recovery.
         self.archive.is_enabled = True
@@ -308,6 +334,9 @@ class LastResort:
         self.audit.wait_for_repairs()
         archive_loop.stop_loops()
         self.archive.disable_process()
+        self.check_signatures(signing_keys)
+        self.rescue_key(self.generator.choice(lost_keys))
+        self.repeat_last_resort()
         self.check_signatures(signing_keys)
         for key in lost_keys:
             self.rescue_key(key)

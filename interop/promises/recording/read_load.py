@@ -8,6 +8,7 @@ from cluster.node import Node
 from formats.derivation import derive_output_key
 from history import Json, Key, ShareExport
 from recording.client import Identity
+from recording.proxy import Proxy
 from recording.tenants import Tenant
 from recording.threads import Loop
 from recording.vault_load import VaultLoad
@@ -16,7 +17,8 @@ CHAINS = {"ed25519": "solana", "secp256k1": "bitcoin-taproot", "ecdsa": "bitcoin
 
 
 class ReadLoad:
-    def __init__(self, vault_load: VaultLoad) -> None:
+    def __init__(self, vault_load: VaultLoad, proxy: Proxy) -> None:
+        self.proxy = proxy
         self.vault_load = vault_load
         self.run = vault_load.run
         self.client = vault_load.client
@@ -31,6 +33,8 @@ class ReadLoad:
             Loop(self.send_audit_listing, 1),
             Loop(self.send_event_listing, 1),
             Loop(self.send_key_check, 3),
+            Loop(self.send_address_query, 0.7),
+            Loop(self.send_status_query, 0.7),
             Loop(self.send_session_query, 0.4),
             Loop(self.send_forbidden_request, 0.4),
             Loop(self.send_share_export, 1, 2),
@@ -65,11 +69,44 @@ class ReadLoad:
                 identity, "find_vault", "GetVault", {"public_key": query.hex()}, {"public_key": key.public_key}
             )
         elif choice < 0.9:
-            self.client.call_api(
-                identity, "address", "GetAddress", {"vault_id": key.vault_id, "chain": CHAINS[key.get_type()]}
-            )
+            body = {"vault_id": key.vault_id, "chain": CHAINS[key.get_type()]}
+            is_previous = self.run.cluster.previous_directory is not None  # That release checks no spending key.
+            self.client.call_api(identity, "address", "GetAddress", body, body | {"allows_no_key": is_previous})
         else:
             tenant.read_credentials()
+
+    def send_address_query(self) -> None:
+        """Ask the API, the command or the proxy for an address: often a derived one, or that of a closed vault."""
+        tenant = self.tenants.choose_tenant()
+        unusable_keys = [key for key, state in tenant.list_known_keys() if state != "open"]
+        key = random.choice(unusable_keys) if unusable_keys and random.random() < 0.4 else tenant.choose_key()
+        has_path = key.curve == "secp256k1" and tenant.link and random.random() < 0.6
+        path = [random.randrange(2), random.randrange(2**31)] if has_path else []
+        body = {"vault_id": key.vault_id, "chain": CHAINS[key.get_type()]}
+        if path:
+            body["path"] = f"m/{path[0]}/{path[1]}"
+        request, choice = body | {"child_key": tenant.derive_child_key(key, path).hex()}, random.random()
+        if choice < 0.3:
+            flags = [f"--{name}={body[name]}" for name in ("chain", "path") if name in body]
+            self.client.call_cli(
+                tenant.identity, "address", request | {"allows_no_key": True}, "key", "address", key.vault_id, *flags
+            )
+        elif choice < 0.8 and tenant is self.proxy.tenant:
+            self.proxy.call_method("address", "GetAddress", body, request)
+        else:
+            self.client.call_api(tenant.identity, "address", "GetAddress", body, request)
+
+    def send_status_query(self) -> None:
+        """Only a status that is ready or serving claims to be current, so no other is recorded."""
+        proxy, node, start = self.proxy.get_process(), random.choice(self.run.cluster.replicas), time.time()
+        if random.random() < 0.4:
+            identity, via, status = proxy.identity, "cli", proxy.post_request("GetStatus", {})[1]
+        else:
+            identity, via = self.run.observer, node.name
+            status = json.loads(self.client.post_request(identity, node, "GetStatus", {}, 6)[1])
+        if status.get("ready") or status.get("serving"):
+            states = {operator["name"]: operator["state"] for operator in status["operators"]}
+            self.client.record_call(identity, via, "status", {}, start, "ok", {}).details["operator_states"] = states
 
     def list_keys(
         self, tenant: Tenant, after_vault_id: str = "", page_size: int = 200, page_count: int = 10**6

@@ -4,8 +4,9 @@ import dataclasses
 import os
 import random
 import time
+from typing import NamedTuple
 
-from formats.derivation import add_tweak, compute_path_tweak, compute_taproot_tweak, derive_output_key
+from formats.derivation import compute_taproot_tweak, derive_output_key
 from formats.encoding import compute_digest, encode_base64, encode_bytes, encode_uint
 from formats.records import ECDSA_PURPOSE, SCHNORR_PURPOSE
 from formats.signatures import Signer
@@ -23,6 +24,15 @@ APPROVAL_DEFECTS = [
 ]
 
 
+class Approvals(NamedTuple):
+    """Approvals that are signed at signing_time, and stay the same under every request ID and spending key."""
+
+    approvers: list[Signer]
+    salt: bytes
+    expiry: int
+    signing_time: float
+
+
 @dataclasses.dataclass
 class SignRequest:
     """defect names a deliberate error, for which the request must be refused."""
@@ -35,8 +45,11 @@ class SignRequest:
     merkle_root: bytes | None = None  # Selects a Taproot output key.
     path: list[int] = dataclasses.field(default_factory=list)  # Selects a child of an ECDSA key.
     defect: str = ""
+    approvals: Approvals | None = None  # Otherwise each submission gets new ones.
 
     def compute_salt(self) -> bytes:
+        if self.approvals:
+            return self.approvals.salt
         return compute_digest("message-salt", self.tenant.salt, self.request_id)
 
     def list_visible_tweaks(self) -> list[bytes]:
@@ -47,8 +60,7 @@ class SignRequest:
         )
 
     def compute_hidden_tweak(self) -> bytes:
-        chain_code = compute_digest("chain-code", self.tenant.salt, self.key.vault_id.encode())
-        return compute_path_tweak(bytes.fromhex(self.key.public_key), chain_code, self.path)
+        return self.tenant.compute_path_tweak(self.key, self.path)
 
     def compute_message_digest(self, salt: bytes) -> bytes:
         if not self.path:
@@ -65,10 +77,12 @@ class SignRequest:
             return derive_output_key(public_key, self.merkle_root)
         if self.key.get_type() == "secp256k1":
             return public_key[1:]
-        return add_tweak(public_key, self.compute_hidden_tweak()) if self.path else public_key
+        return self.tenant.derive_child_key(self.key, self.path)
 
     def choose_approvers(self) -> list[Signer]:
         """Return a minimal set that satisfies the policy, in random order."""
+        if self.approvals:
+            return self.approvals.approvers
         policy = self.link.policy
         keys = [*random.sample(sorted(policy.approvers), policy.quorum), *policy.required_approvers]
         return [self.tenant.signers[key] for key in random.sample(keys, len(keys))]
@@ -83,6 +97,8 @@ class SignRequest:
             "request_id": self.request_id.hex(),
             "signer": self.link.signer.public_key_hex,
             "approvers": [approver.public_key_hex for approver in approvers],
+            "approval_id": f"{self.approvals.expiry} {salt.hex()}" if self.approvals else "",
+            "approval_time": self.approvals.signing_time if self.approvals else 0,
             "defect": self.defect,
             "message_digest": self.compute_message_digest(salt).hex(),
             "tweaks": tuple(tweak.hex() for tweak in self.list_visible_tweaks()),
@@ -90,6 +106,8 @@ class SignRequest:
 
     def build_approvals(self, cluster_id: bytes, statement: bytes, approvers: list[Signer], expiry: int) -> Json:
         """statement is the authorization before its request ID. A defect affects the last of approvers."""
+        if self.approvals:
+            expiry = self.approvals.expiry
         if self.defect == "expired_approval":
             expiry -= 400_000
         leaf = compute_digest("approval-leaf", statement + bytes(16) + b"\0\0\0")

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import os
 import random
+import threading
 import time
 
 from formats.encoding import compute_digest, encode_base64, encode_bytes, encode_uint
@@ -24,6 +25,7 @@ class SigningLoad:
         self.cluster_id = bytes.fromhex(run.history.genesis["cluster_id"])
         self.sent_requests: list[SignRequest] = []
         self.has_canceled_enrollment = False
+        self.policy_lock = threading.Lock()  # Its holder may replace the link of the tenant with approvers.
 
     def list_loops(self) -> list[Loop]:
         return [
@@ -209,11 +211,9 @@ class SigningLoad:
         """Replace a spending key or the approvers, also with a revoked certificate or with the wrong key."""
         tenant, choice = self.tenants.choose_tenant(lambda tenant: tenant.link), random.random()
         if tenant.approvers:
-            self.enroll_key(
-                tenant,
-                tenant.create_signer(),
-                random.choices([None, self.draw_policy(tenant), NO_POLICY], [4, 5, 1])[0],
-            )
+            policy = random.choices([None, self.draw_policy(tenant), NO_POLICY], [4, 5, 1])[0]
+            with self.policy_lock:
+                self.enroll_key(tenant, tenant.create_signer(), policy)
         elif choice < 0.4:
             self.enroll_key(tenant, tenant.create_signer())
         elif (call := tenant.read_credentials()).credentials:
