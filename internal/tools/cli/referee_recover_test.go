@@ -34,8 +34,9 @@ type stubReplica struct {
 	isStarting      atomic.Bool
 	hasRestarted    atomic.Bool
 	recoveryCount   atomic.Int64
-	// uncertifiedStatus and submittedLink belong to the methods for spending keys.
+	// uncertifiedStatus, outage and submittedLink belong to the methods for spending keys.
 	uncertifiedStatus atomic.Pointer[client.SpendingKeyStatus]
+	outage            atomic.Pointer[intermittentOutage]
 	submittedLink     atomic.Pointer[keyforgev1.ReplaceSpendingKeyRequest]
 }
 

@@ -91,7 +91,10 @@ func (c *clientInvocation) enrollSpendingKey(
 			return replaced, replaceErr
 		}
 		// Only a first enrollment continues.
-		if status, err = c.client.GetSpendingKey(ctx); err != nil || status.GetRecoveryKey() != "" {
+		status, err = c.client.GetSpendingKey(ctx)
+		if chain := c.client.GetTrustedChain(); err != nil && (chain == nil || chain.IsPending) {
+			return nil, fmt.Errorf("%w; if this is no first enrollment: %s", err, replaceErr.Error())
+		} else if err != nil || status.GetRecoveryKey() != "" {
 			return nil, replaceErr
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,11 +43,35 @@ func TestFirstEnrollmentAdoptsNoLeftoverRecoveryKeySilently(t *testing.T) {
 	}
 }
 
+const (
+	beforePause = iota
+	duringPause
+	afterPause
+)
+
+// intermittentOutage is an outage that pauses from the first uncertified read until the recovery key is next used.
+type intermittentOutage struct {
+	crypto.Signer
+	phase      atomic.Int32
+	endCommand func() // Stands for the command's timeout, which ends once the outage has resumed.
+}
+
+func (o *intermittentOutage) Public() crypto.PublicKey {
+	if o.phase.CompareAndSwap(duringPause, afterPause) {
+		o.endCommand()
+	}
+	return o.Signer.Public()
+}
+
 // GetSpendingKey answers as a replica does during an outage of the witnesses.
 func (r *stubReplica) GetSpendingKey(
 	ctx context.Context, request *keyforgev1.GetSpendingKeyRequest,
 ) (*client.SpendingKeyStatus, error) {
-	if !request.GetAcceptUncertified() {
+	outage := r.outage.Load()
+	if outage != nil && request.GetAcceptUncertified() {
+		outage.phase.CompareAndSwap(beforePause, duringPause)
+	}
+	if !request.GetAcceptUncertified() && (outage == nil || outage.phase.Load() != duringPause) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -62,6 +87,29 @@ func (r *stubReplica) ReplaceSpendingKey(
 	refused.AddDetail(protocoltest.Require(connect.NewErrorDetail(
 		&keyforgev1.ErrorDetail{Reason: keyforgev1.Reason_REASON_INVALID_ARGUMENT})))
 	return nil, refused
+}
+
+func TestFirstEnrollmentDuringAnIntermittentOutageCanBeRepeated(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	call, replicas := startStubReplicas(t, 0, false)
+	call.settings.CheckpointFile, call.keyReader = "state", newKeyReader(newSpendingKeyEnrollCommand())
+	protocoltest.Require(0, createKeyFiles("first", protocoltest.Require(generateSpendingKey("ed25519"))))
+	outage := &intermittentOutage{Signer: protocoltest.Require(generateSpendingKey("ed25519"))}
+	for _, replica := range replicas {
+		replica.uncertifiedStatus.Store(&client.SpendingKeyStatus{Tenant: "custody", SupportsRecoveryKey: true})
+		replica.outage.Store(outage)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	outage.endCommand = cancel
+	_, err := call.enrollSpendingKey(ctx, "first", tenantKeys{recovery: outage}, false)
+	if outage.phase.Load() != afterPause {
+		t.Fatalf("the command ended with %v before the outage had resumed", err)
+	}
+	if !errors.Is(err, context.Canceled) || errors.Is(err, client.ErrConflict) {
+		t.Errorf("the error is %v, expected that of the unanswered read instead of a refusal", err)
+	}
 }
 
 func TestReplacementWithApproversIsSentDuringAnOutage(t *testing.T) {
