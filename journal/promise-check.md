@@ -62,16 +62,9 @@ Two real bugs were also planted together, with `go build -overlay`, and CI's sce
 | Replicas sign entries that no witness has stored | `W1/unwitnessed-output`, `D5/lost-record` and `A3/lost-action`, all for one action |
 | One approval less than the quorum suffices | 12, by two rules each of `S18` and `S1` |
 
-### Not checked
-
-- A lying replica or witness, returning lost machines, and forks.
-- Full disks, clock jumps, and archives in a bucket.
-- More than 66 operators, runs of more than five minutes, a quorum of administrators above one, PSBTs, P-256 keys and the proxy.
-- Whether evidence convicts, whether a draw follows from its proof, and the signatures of checkpoints: `keyforge-verify` decides those.
-
 ### Review and two more phases
 
-A model that wrote none of the checker compared the list with the requirements, the manual and the rules. Every promise that the list calls checked has a rule or an expectation. It lacked buckets and the proxy, which it now lists as unchecked. One rule [could not fire](replaced-tests.md#checks-that-changed-after-they-fired) for a repeated command. `B9/excluded-dealer` always has a label, so it reports and never fails a run.
+A model that wrote none of the checker compared the list with the requirements, the manual and the rules. Every promise that the list calls checked has a rule or an expectation. It lacked buckets and the proxy, which it now lists as unchecked. One rule [could not fire](replaced-tests.md#checks-that-changed-after-they-fired) for a repeated command. `B9/excluded-dealer` then always had a label, and [now can fail a run](#the-triggers-of-the-known-bugs).
 
 | addition | design |
 |---|---|
@@ -132,6 +125,74 @@ A model that wrote none of the product ran these seeds on the programs of e13369
 | B | `D10/expectation`: in the disaster that follows the last resort, `referee recover` exited with status 1, because three replicas refused its connections for 10 s | **No stated limit.** Both restores had returned every acknowledged entry. The tool waits only for `/livez`, which answers before a replica opens its store. Those three had logged nothing when the run ended, 11 s after their start. The other two logged their first lines after 9 s, and 2 ms apart. So the inferred cause is a stall of their common loop device: the host had 7.9 GB of dirty pages soon afterwards. It was not reproduced. The command is safe to repeat, but the tool ends the run, so this seed lacks the later signatures, the export of lost keys and the last verification of the ledger |
 
 Each of the nine request IDs that a last resort had lost signed again, and each of the nine kept ones was refused. Only one of those refusals, in seed 5005, named the last resort. For the other eight, the load had also replaced the spending key, which the referee checks first.
+
+### The triggers of the known bugs
+
+The random runs above had found only one of the bugs that testers then found in release 0.5.0, because they lacked those triggers and kinds of request. A model that wrote none of the product added them, with 11 rules. Nobody has reviewed that change.
+
+| addition | rules |
+|---|---|
+| Approvals under two request IDs, under a repeated ID, and after their approver's removal and return | `S18/reused-approvals`, `S18/voided-approval` |
+| Key checks and the status, from the API and the proxy | `K3/stale-key-check`, `B5c/wrong-key-check`, `L10/wrong-proof-count`, `B5c/wrong-status` |
+| Addresses, also derived ones and those of closed vaults, from the API, the command and the proxy | `C9/address-of-closed-vault`, `C9/unspendable-address` |
+| PSBTs with false change and four defects. The checker computes each signature hash itself | `S20/wrong-summary`, `S20/wrong-transaction`, and the rules of signatures for each input |
+| The pool is down for longer than `repair.lost_after` | `L10/lost-during-outage` |
+| A proxy that outlasts its key and certificate; one `event list --follow` for the whole load; P-256 for half of the tenants' keys; two administrators | The earlier rules |
+| Rolled-back replicas, emptied witness stores, two replicas that stay away, a returning machine, and a second last resort with resets and exports | The earlier rules, and an expectation per step |
+
+Three checks became stricter:
+
+- **`B9/excluded-dealer`** fails a run if over half of the keys that no fault or lying runner affected lack an honest dealer. The audit creates 20 such keys. A limit for single keys was rejected, because a starved machine makes dealers late, which the manual admits. On two shared cores, 1 of 43 keys lacked one.
+- **A planted violation** counts only if its report has no label. That of B9 had one.
+- **The label `old-disk-exits-once`** is gone, with [that limit](bugs/old-disk-exits-once.md).
+
+A draft with sustained network, disk and clock faults was not taken. It patched each process's vDSO on x86-64 and attached `strace`, its limit of 10 s per call measures a shared machine, and it exempted operators from the rule of erasures.
+
+**On the programs of release 0.5.0, one run of 160 s now reports six of its bugs** (seed 7004): rolled-back replicas that serve beside emptied stores, voided approvals, reused approvals, operators lost during an outage, a deposit address without a spending key, and PSBT records that match no printed request ID.
+
+Each run below was made once, on 32 shared cores with a load between 50 and 150. The calls exclude those of the last resort. No rule was changed after it fired.
+
+| seed | commit | setting | disasters | outages | calls | plants reported | reports |
+|---|---|---|---|---|---|---|---|
+| 7001 | aab35d6f | The checker before this change. Upgrade, power loss, last resort | `whole_cluster` | | 5,275 | | |
+| 7002 | aab35d6f | Two administrators | `rolled_back_disks` | `returning_machine` | 5,097 | 109 of 109 | |
+| 7003 | 2dc6fd68 | Two administrators, last resort | `emptied_witnesses` | `lost_pool`, `two_replicas_away` | 10,733 | 109 of 109 | |
+| 1 | 2dc6fd68 | CI's, in 87 s instead of the earlier 67 | `isolated_referee` | | 4,330 | 109 of 110 | A |
+| 1 | 2dc6fd68 | CI's, on two cores | `isolated_referee` | | 3,619 | | **B** |
+
+| | report | outcome |
+|---|---|---|
+| A | The plant of `L10/lost-during-outage` was missed | The rule exempts operators that had a fault just before the outage, which all had. That now applies only with a short `lost_after`, and the same history reports all 110 |
+| B | `C7/unjustified-refusal` of a first enrollment | [A bug](bugs/first-enrollment-is-refused-during-an-outage.md), which is fixed |
+
+### Promises that remain unchecked
+
+No run has a lying replica or witness, a full disk, a clock jump, over 66 operators or a duration of over ten minutes. `keyforge-verify` decides whether evidence convicts, whether a draw follows from its proof, and whether checkpoints are signed. The IDs are those of [the list](../interop/promises/promises.md), which omits the rows without one.
+
+| promise | tests instead |
+|---|---|
+| B7, K6: no bias and no rogue key | `TestOffsetRemovesBiasOver10000Keys`, `TestRogueKeyFailsOnlyOnItsProofOfPossession` |
+| B8, T2: rates, latencies and resources | The files of `scenarios/` |
+| K5: secrecy of shares, and single use of pads | `TestNoPadIsReturnedTwice`, `TestDealerCannotFrameARecipient` |
+| Equivocation for every split; late and unused dealings | `TestEquivocationIsConvictedForEverySplit`, `TestDealerOfALateInvalidDealingIsEjected`, the simulation |
+| E8: floods | `TestRateLimitDelaysOnlyTheFloodingPeer`, `TestOnlyEvidenceOfAMemberAboutItsSessionIsExemptFromTheBudget` |
+| S2, S19: the replicas' keys obtain nothing; attested links | `TestFiveReplicaKeysObtainNoSignatureOfAPinnedKey`, `TestReplacedSpendingKeyAvoidsNoApproverOnceTheLinkIsAttested` |
+| S20: what an approver sees, PSBTs of version 2, and `psbt create` | `TestReviewRefusesATransactionThatCouldDifferFromIt`, `interop/chains` |
+| Key commands and wrapped key files | `TestKeyCommandEndsAtTheTimeoutAndAtASignal`, `TestWrappedKeyFileHidesAndKeepsItsSecrets` |
+| L14: pruning of disputed sessions | `TestLedgerRefusesToPruneWhatIsNeeded`, `TestStoredDealingEjectsAfterItsSessionIsPruned` |
+| O3, and older key files | `TestRestoredOlderKeyFileDoesNotAllowDestruction`, `TestOlderKeyFileRegistersNewEpochAndRecoversLater` |
+| R2: full and damaged disks | `TestFailedWriteOrSyncStopsItsNodeAndLosesNothing`, `TestEveryDamagedFileStopsItsNodeOrChangesNoAnswer` |
+| R3, C18: a compromised replica, also against the SDK and the proxy; forks | The simulation, `TestOneReplicaCanNeitherHideNorInventAClosing`, `TestForkStopsDealingOnEitherBranchAndSurvivesARestart` |
+| R8: handovers, also for a low disk or a wrong clock | `TestImpairedLeaderHandsOverOnce`, `TestLeaderWithALowDiskHandsOverUnlessAllAreLow`, `TestLeaderWithAWrongClockTakesTheBlameAndHandsOver` |
+| `set-address` | `TestNodesAndClientsReachAReplacementAtANewAddress` |
+| W2: lost machines answer no read | `TestSurvivingDisksRecoverAndLostMachinesObtainNothing`, `TestNoLeaseOutlastsARecovery` |
+| D3, D11: damaged archives, and buckets | `TestFollowingArchiveFindsDamageWithoutARecord`, `TestOutageOfABucketIsNoDamageButAMissingObjectIs`, `TestArchiveMovesBetweenADirectoryAndABucket` |
+| D14, and erased secrets in a last resort | `TestHoldersEndAndRefuseEarlierRunsOnceTheyKnowOfTheLastResort`, `TestLastResortRefusesALedgerWhoseSecretsAreErased` |
+| A1: the referee's own count of signatures | `TestActionsApplyOnceAndOnlyWithAQuorum`, `TestAFenceNeedsAQuorumOfAdministrators` |
+| A5: exemptions | `TestRetirementWaitsForEveryKeyThatIsNotExempt` |
+| U1: releases before the previous one; the selection's conditions | `TestStoredClusterUpgradesAndSignsAndResharesEveryKey`, `TestSelectionWaitsForItsConditionsAndForceForAnArchiveAndAQuorumOfWitnesses` |
+| C4 to C6: refusals of diverged ledgers and invalid files | `TestReopeningOnADivergedLedgerChangesNothing`, both checkers on `vectors/` |
+| Quotas, the console, settings and secrets in logs | `TestExhaustedQuotasDoNotBlockTheReplacementOfASpendingKey`, `TestOnlyAdministratorsAndAuditorsSeeTenantsAndTheConsole`, `TestFlagsOverrideEnvironmentOverridesFile`, `TestLogOmitsSecretsInEveryFormat` |
 
 ## Protocol version 6
 
