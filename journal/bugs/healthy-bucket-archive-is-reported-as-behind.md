@@ -18,7 +18,7 @@ During each pause, the archive reports its size to every replica at once. The li
 
 ## Test
 
-`TestEveryReplicaLearnsTheSizeOfABucketWithinOneInterval` fails without the fix. `TestAlertAllowsTwoPollIntervals` reads the rule. `scripts/check-alerts`, which needs Prometheus, still runs only before a release.
+`TestEveryReplicaLearnsTheSizeOfABucketWithinOneInterval` fails without the fix. `TestAlertAllowsTwoPollIntervals` reads the rule. `scripts/check-alerts` now runs in CI, for about 150 s. Unrun, it had come to wait for an alert that a pool of 31 no longer raises.
 
 ## Cost
 
