@@ -10,19 +10,26 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/node/identity"
+	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/storage/fileio"
 )
 
 func TestCallThatOverlapsAResetIsSavedWithoutTheReferee(t *testing.T) {
 	s := startRestorableService(t)
-	resetting, running := s.openProcess(t, client.Config{}), s.openProcess(t, client.Config{})
-	s.onReadBarrier.Store(new(func(context.Context, int) error {
-		if s.onReadBarrier.Swap(nil) == nil {
-			return nil
-		}
+	const runningIndex = 1
+	resetting := s.openProcess(t, client.Config{Endpoints: s.endpoints[:runningIndex]})
+	running := s.openProcess(t, client.Config{Endpoints: s.endpoints[runningIndex:][:1]})
+	resetAndIssue := sync.OnceValue(func() error {
 		err := resetting.ResetCheckpoint()
 		s.issueKeys("lost")
+		return err
+	})
+	// A hedged copy of the read waits too. It would otherwise precede the key.
+	s.onReadBarrier.Store(new(func(ctx context.Context, index int) (err error) {
+		if index == runningIndex {
+			apiserver.RunBlocking(ctx, func() { err = resetAndIssue() })
+		}
 		return err
 	}))
 	key := protocoltest.Require(running.GetKey(t.Context(), "lost"))
