@@ -147,7 +147,7 @@ func (c *Client) enrollFirstLink(
 	}
 	trusted, err := c.selectChain(status, signerKey)
 	if err == nil {
-		c.saveSignedLink(trusted, signed.ChainLink)
+		c.saveSignedLink(trusted, status, signed)
 		status, err = c.activateLink(ctx, trusted, 0, signed)
 	}
 	if err != nil {

@@ -17,7 +17,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/network/apilink"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
-	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 )
 
 // convertChain returns the active or pending chain that status claims, or nil.
@@ -281,8 +280,8 @@ func newSupersededLinkError(status *SpendingKeyStatus) error {
 // ReplaceSpendingKey makes spendingKey the only one that authorizes signatures, at once. recoveryKey signs the link
 // and its binding, and may be an *OfflineSigner. The call needs neither the replaced key nor an unrevoked certificate.
 // It keeps the tenant's approvers: its link never outranks one of EnrollApprovers that the referee did not report.
-// It ends with ConfirmLink. It fails with ErrConflict if another link takes effect while recoveryKey signs, or if this
-// host has had a link signed that lets spendingKey sign with fewer approvals, even one that never took effect.
+// It ends with ConfirmLink. It fails with ErrConflict if a different link takes effect while recoveryKey signs, or if
+// this host has had a link signed that lets spendingKey sign with fewer approvals, even one that never took effect.
 // After ErrIncomplete, repeat the call: the key may be replaced, but the witnesses or the operators have not stored
 // that. With an *UnattestedLinkError, the status is returned too.
 // If spendingKey is active already, the call confirms that, without a signature or a record. Only the first such call
@@ -300,6 +299,14 @@ func (c *Client) ReplaceSpendingKey(
 // certifiedReadTimeout is how long a replacement waits for the witnesses before it reads without them.
 const certifiedReadTimeout = 2 * time.Second
 
+// computeCertifiedTimeout leaves time before the deadline of ctx for an uncertified read and a submission.
+func computeCertifiedTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(certifiedReadTimeout, time.Until(deadline)/3)
+	}
+	return certifiedReadTimeout
+}
+
 // readLinkToExtend is readSpendingKey that also succeeds during an outage of the witnesses, so that a replacement is
 // in effect before signing resumes. A link that extends an outdated one undoes no later link.
 func (c *Client) readLinkToExtend(ctx context.Context) (*SpendingKeyStatus, error) {
@@ -311,24 +318,25 @@ func (c *Client) readLinkToExtend(ctx context.Context) (*SpendingKeyStatus, erro
 }
 
 func (c *Client) readLinkDuringOutage(ctx context.Context) (*SpendingKeyStatus, error) {
-	timeout := certifiedReadTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // The rest is for the other read and the submission.
-		timeout = min(timeout, time.Until(deadline)/3)
-	}
-	certifiedContext, cancel := context.WithTimeout(ctx, timeout)
+	certifiedContext, cancel := context.WithTimeout(ctx, computeCertifiedTimeout(ctx))
 	defer cancel()
 	if status, err := c.readSpendingKey(certifiedContext); err == nil || getContextError(certifiedContext) == nil ||
 		getContextError(ctx) != nil {
 		return status, err
 	}
-	status, err := readAgreed(ctx, c, "spending keys",
-		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
-			return service.GetSpendingKey(ctx, &keyforgev1.GetSpendingKeyRequest{AcceptUncertified: true})
-		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
+	status, err := c.readUncertifiedLink(ctx)
 	if err != nil && getContextError(ctx) == nil || err == nil && status.GetRecoveryKey() == "" {
 		return c.readSpendingKey(ctx) // Only a certified state justifies a refusal.
 	}
 	return status, cmp.Or(err, c.reloadChains())
+}
+
+// readUncertifiedLink returns the committed status on which two replicas agree. It needs no witnesses.
+func (c *Client) readUncertifiedLink(ctx context.Context) (*SpendingKeyStatus, error) {
+	return readAgreed(ctx, c, "spending keys",
+		func(ctx context.Context, service serviceClient) (*SpendingKeyStatus, error) {
+			return service.GetSpendingKey(ctx, &keyforgev1.GetSpendingKeyRequest{AcceptUncertified: true})
+		}, func(a, b *SpendingKeyStatus) bool { return proto.Equal(a, b) })
 }
 
 // statedPolicy is an approval policy that the caller has named. Its field is nil for no approvers.
@@ -376,7 +384,11 @@ func (c *Client) extendChain(
 	if err != nil {
 		return nil, err
 	}
-	c.saveSignedLink(trusted, signed.ChainLink)
+	c.saveSignedLink(trusted, status, signed)
+	if signed.binding == nil && status.GetHasBinding() {
+		return nil, newConflictError("link %d has no binding_signature, which tenant %q needs; upgrade the host and the "+
+			"machine with the recovery key, and repeat the request", signed.Sequence, trusted.Tenant)
+	}
 	if _, isOffline := recoveryKey.(*OfflineSigner); isOffline && signed.binding == nil {
 		// The referee orders such links by their times, which this host's clock may have advanced. A failed or blocked
 		// read must not prevent the replacement.
@@ -392,41 +404,6 @@ func (c *Client) extendChain(
 		}
 	}
 	return c.activateLink(ctx, trusted, current.Sequence, signed)
-}
-
-// saveSignedLink precedes the submission of link, because a replica can keep it, whatever it answers.
-func (c *Client) saveSignedLink(trusted *TrustedChain, link protocol.ChainLink) {
-	link.Signature = nil
-	trusted.addSignedLink(wire.Encode(&link))
-	logUnsavedChain(c.chains.saveChain(new(*trusted)))
-}
-
-// activateLink submits link, which replaces that with predecessorSequence, and waits for the operators' attestations.
-func (c *Client) activateLink(
-	ctx context.Context, trusted *TrustedChain, predecessorSequence uint64, link signedLink,
-) (*SpendingKeyStatus, error) {
-	_, submitErr := c.submitLink(ctx, link)
-	// A retry conflicts with an attempt that was committed, so the status decides.
-	if submitErr != nil && !errors.Is(submitErr, ErrConflict) {
-		return nil, submitErr
-	}
-	status, err := c.readSpendingKey(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if status.GetLinkSequence() > predecessorSequence && !showsLink(status, &link.ChainLink) &&
-		(submitErr != nil || status.GetLinkSequence() >= link.Sequence) {
-		return nil, newSupersededLinkError(status)
-	}
-	if status.GetLinkSequence() < link.Sequence {
-		return nil, cmp.Or(submitErr, newVerificationError(
-			"a replica confirmed the new spending key, but two others show key %s", status.GetActiveKey()))
-	}
-	if link.binding != nil && !status.GetHasBinding() {
-		return nil, newVerificationError("the spending key is replaced, but a replica has omitted the binding that voids "+
-			"withheld links; tell the administrators, and then replace key %s once more", status.GetActiveKey())
-	}
-	return c.confirmActiveLink(ctx, trusted, status)
 }
 
 // computeLinkSequence returns the sequence of the link after the one in status. A link that states a policy gets the
@@ -467,5 +444,5 @@ func (c *Client) confirmActiveLink(
 		trusted.PolicySequence = link.Sequence
 	}
 	logUnsavedChain(c.chains.saveChain(trusted))
-	return c.waitForAttestations(ctx, &chain.Root, status, false)
+	return c.waitForAttestations(ctx, trusted, status, false)
 }

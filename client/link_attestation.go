@@ -74,15 +74,18 @@ func (c *Client) checkReportedLink(
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForAttestations(ctx, trusted.getRoot(), status, needsWholePool)
+	return c.waitForAttestations(ctx, trusted, status, needsWholePool)
 }
 
 // waitForAttestations returns the latest status once the operators have attested its link, whose key and policy are
 // those of status. It tries each replica once, because one can omit attestations. A link with approvers always needs
 // the whole pool.
 func (c *Client) waitForAttestations(
-	ctx context.Context, root *protocol.ChainRoot, status *SpendingKeyStatus, needsWholePool bool,
+	ctx context.Context, trusted *TrustedChain, status *SpendingKeyStatus, needsWholePool bool,
 ) (*SpendingKeyStatus, error) {
+	if err := trusted.checkBinding(status); err != nil {
+		return nil, err
+	}
 	var unattested *UnattestedLinkError
 	needsWholePool = needsWholePool || status.GetApprovalPolicy() != nil
 	for range c.replicas.links {
@@ -90,7 +93,7 @@ func (c *Client) waitForAttestations(
 		if link.Sequence == 0 { // Link 0 replaces nothing.
 			return status, nil
 		}
-		err := c.requestAttestations(ctx, root, &link)
+		err := c.requestAttestations(ctx, trusted.getRoot(), &link)
 		if err == nil {
 			return status, nil
 		}

@@ -30,8 +30,9 @@ type TrustedChain struct {
 	// PolicySequence is that of the latest link with approvers that the host has submitted or confirmed, or 0. A
 	// replacement of the spending key does not copy the approvers of an earlier link.
 	PolicySequence uint64 `json:"policy_sequence,omitempty"`
-	// SignedLinks holds the encodings of the latest links that the host has had signed, without their signatures. The
-	// ledger may lack them. The host enrolls none of their spending keys under a stricter policy.
+	// SignedLinks holds the encodings of the latest links that the host has had signed, which the ledger may lack.
+	// The signature field holds the branch of the link's binding, if any. The host enrolls none of their spending keys
+	// under a stricter policy.
 	SignedLinks []Hex `json:"signed_links,omitempty"`
 }
 

@@ -909,3 +909,10 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 | `TestMemberThatNeverRespondsFillsOnlyItsOwnQueue` | It required that a full queue drops dealings, which was [the bug](bugs/full-audit-queue-hides-a-cheat.md). It now requires all 520 audits, no drop, and the notice. Its bound on copies follows the stored dealings, from 515 to 520 |
 | `TestKnownIssueFullAuditQueueHidesTheCheatOfALaterSession`, `TestKnownIssueResetAfterAForkKeepsPrunedShares` | Ordinary tests now, each with a further case |
 | `TestKnownIssueErasureNeedsLinksToTheLeader` | Its operator's case is `TestOperatorErasesWithoutALinkToTheLeader` |
+
+### Refused links
+
+| test | change |
+|---|---|
+| `TestCallThatOverlapsAResetIsSavedWithoutTheReferee` | Its hook also holds a [hedged copy](bugs/hedged-read-outruns-a-test-hook.md) of the read. The assertions are unchanged |
+| `TestOfflineMachineWithoutBindingsSignsUntilTheTenantHasOne` | Its last step runs without witnesses, where the SDK itself must refuse. `TestReplacementFailsIfTheLeaderOmitsItsBinding` keeps the ledger's refusal |

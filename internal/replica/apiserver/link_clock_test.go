@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -253,7 +254,11 @@ func TestOfflineMachineWithoutBindingsSignsUntilTheTenantHasOne(t *testing.T) {
 			}}
 		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("second"), earlierMachine))
 		protocoltest.Require(host.ReplaceSpendingKey(t.Context(), derivePublicKey("third"), recoveryKey))
-		_, err := host.ReplaceSpendingKey(t.Context(), derivePublicKey("fourth"), earlierMachine)
+		s.lacksWitnesses.Store(true) // The referee then withholds its refusal.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := host.ReplaceSpendingKey(ctx, derivePublicKey("fourth"), earlierMachine)
+		s.lacksWitnesses.Store(false)
 		requireError(t, err, client.ErrConflict, "upgrade the host and the machine with the recovery key")
 		s.requireActiveKey(t, "third")
 	})

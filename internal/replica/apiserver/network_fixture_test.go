@@ -32,6 +32,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
 const (
@@ -57,6 +58,8 @@ type virtualService struct {
 	beforeTenantRecord atomic.Pointer[func()]
 	// omitsBindings makes the leader remove record.ExtendChain.Binding.
 	omitsBindings atomic.Bool
+	// lacksWitnesses makes each certification fail, and each read barrier once it has reached a quorum of replicas.
+	lacksWitnesses atomic.Bool
 	// omitReopening, if set, replaces the leader's proposal of a reopening or a cancellation.
 	omitReopening atomic.Pointer[func(context.Context) error]
 	// bindings holds the binding of each result of signLink that has one.
@@ -95,6 +98,15 @@ func (r *virtualReplica) GetLeader() (int, bool) {
 	return leader, leader >= 0 && !r.isIsolated.Load()
 }
 
+func (r *virtualReplica) WaitForLedgerCertification(ctx context.Context) error {
+	if r.cluster.lacksWitnesses.Load() {
+		return errWitnessShortage
+	}
+	return r.fixtureBackend.WaitForLedgerCertification(ctx)
+}
+
+var errWitnessShortage = refusal.New(refusal.NoQuorum, "too few witnesses respond")
+
 func (*virtualReplica) GetStatus() *status.Replica { return new(status.Replica) }
 
 func (r *virtualReplica) CheckHealth(ctx context.Context) error { return r.WaitForReadBarrier(ctx) }
@@ -105,6 +117,9 @@ func (r *virtualReplica) WaitForReadBarrier(ctx context.Context) error {
 		if _, isKnown := r.GetLeader(); isKnown {
 			break
 		}
+	}
+	if ctx.Err() == nil && r.cluster.lacksWitnesses.Load() {
+		return refusal.AfterQuorum{Refusal: errWitnessShortage}
 	}
 	return ctx.Err()
 }
