@@ -55,6 +55,6 @@ By counting, and not measured:
 
 ## What remains
 
-A dealing that exceeds a budget for *unread* input still counts as silence: the processor time for late dealings, their age, and a loaded worker's forwarding for late dealers and for members that a new key's draw includes. Without the last one, ten late dealers would send 25 KB per key through the replicas, which the workers exist to prevent. A dealer can exhaust its own budget with valid dealings, and then send an invalid one that nobody reads (`TestKnownIssueWorkerDropsLateDealingsBeyondItsBudget`). It gains nothing over staying silent.
+A dealing that exceeds a budget for *unread* input still counts as silence: the processor time for late dealings, their age, and a loaded worker's forwarding for late dealers and for members that a new key's draw includes. Without the last one, ten late dealers would send 25 KB per key through the replicas, which the workers exist to prevent. A dealer can exhaust its own budget with valid dealings, and then send an invalid one that nobody reads ([since narrowed](spent-budget-hides-a-late-cheat.md)). It gains nothing over staying silent.
 
 A replica that lacks a dealing refuses its copy once the session is pruned.

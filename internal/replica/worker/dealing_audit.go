@@ -37,17 +37,23 @@ type dealingAuditor struct {
 	descriptors *simplelru.LRU[protocol.SessionID, *protocol.SignedDescriptor]
 	audits      map[protocol.SessionID][]*dealingAudit
 
-	auditLimiter *rate.Limiter
-	// forwardingLimiters is keyed by operator, so that one that never responds displaces nothing of another.
-	forwardingLimiters map[signature.PublicKey]*rate.Limiter
+	auditLimiter       *rate.Limiter
+	forwardingLimiters map[forwardingBudget]*rate.Limiter
 	// sentCount and droppedCount cover the time since the last report.
 	sentCount, droppedCount uint64
 }
 
+// forwardingBudget separates the operators, so that one that never responds displaces nothing of another. Late
+// dealings displace none that have arrived in time.
+type forwardingBudget struct {
+	operator signature.PublicKey
+	isLate   bool
+}
+
 type dealingAudit struct {
-	members   []protocol.Member
-	isReshare bool
-	dealings  []message.UncheckedDealing
+	members           []protocol.Member
+	isReshare, isLate bool
+	dealings          []message.UncheckedDealing
 	// unanswered lists the dealers whose headers no member has answered in the session.
 	unanswered protocol.IndexSet
 }
@@ -57,7 +63,7 @@ func newDealingAuditor(n *Node) *dealingAuditor {
 	descriptors, _ := simplelru.NewLRU[protocol.SessionID, *protocol.SignedDescriptor](maxAuditedSessionCount, nil)
 	return &dealingAuditor{node: n, descriptors: descriptors, audits: make(map[protocol.SessionID][]*dealingAudit),
 		auditLimiter:       rate.NewLimiter(auditRate, auditBurst),
-		forwardingLimiters: make(map[signature.PublicKey]*rate.Limiter)}
+		forwardingLimiters: make(map[forwardingBudget]*rate.Limiter)}
 }
 
 func (a *dealingAuditor) isLoaded() bool { return a.node.state.IsBusy || a.node.state.SendDelay > 0 }
@@ -77,14 +83,20 @@ func (a *dealingAuditor) Send(to signature.PublicKey, m message.Message) {
 		a.node.sender.Send(to, m)
 		return
 	}
-	audit := &dealingAudit{members: signed.Descriptor.Members, isReshare: signed.Descriptor.IsReshare(),
-		dealings: slices.Clone(unused.Dealings)}
+	a.startAudit(unused.SessionID, signed, slices.Clone(unused.Dealings), false)
+}
+
+// startAudit shows dealings to the members, and forwards the unchecked ones after auditTimeout.
+func (a *dealingAuditor) startAudit(
+	id protocol.SessionID, signed *protocol.SignedDescriptor, dealings []message.UncheckedDealing, isLate bool,
+) {
+	audit := &dealingAudit{members: signed.Descriptor.Members, isReshare: signed.Descriptor.IsReshare(), isLate: isLate,
+		dealings: dealings}
 	for _, unchecked := range audit.dealings {
 		if unchecked.CheckedBy == 0 {
 			audit.unanswered.Add(unchecked.Dealing.Header.Dealer)
 		}
 	}
-	id := unused.SessionID
 	a.audits[id] = append(a.audits[id], audit)
 	a.sendRequests(signed, audit)
 	a.node.options.Loop.Schedule(auditTimeout, func() {
@@ -137,16 +149,12 @@ func (a *dealingAuditor) handleResponse(from signature.PublicKey, response *mess
 	}
 }
 
-// admitForwarding charges operator for one dealing, and reports whether that is within its budget.
-func (a *dealingAuditor) admitForwarding(operator signature.PublicKey) bool {
-	if a.forwardingLimiters[operator] == nil {
-		a.forwardingLimiters[operator] = rate.NewLimiter(rate.Every(forwardingInterval), forwardingBurst)
+// admitForwarding charges budget for one dealing, and reports whether it covers that.
+func (a *dealingAuditor) admitForwarding(budget forwardingBudget) bool {
+	if a.forwardingLimiters[budget] == nil {
+		a.forwardingLimiters[budget] = rate.NewLimiter(rate.Every(forwardingInterval), forwardingBurst)
 	}
-	isAdmitted := !a.isLoaded() || a.takeTokens(a.forwardingLimiters[operator], 1)
-	if !isAdmitted {
-		a.droppedCount++
-	}
-	return isAdmitted
+	return !a.isLoaded() || a.takeTokens(a.forwardingLimiters[budget], 1)
 }
 
 // forwardUnchecked gives the replica what a member within its budget has not checked. A member compares no header
@@ -158,7 +166,8 @@ func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingA
 			// Reshares keep an absent member for longer than any budget lasts.
 			key := audit.members[member-1].SigningKey
 			isKeptAbsent := audit.isReshare && !(nodeHost{a.node}).IsConnected(key)
-			if !isKeptAbsent && !a.admitForwarding(key) {
+			if !isKeptAbsent && !a.admitForwarding(forwardingBudget{key, audit.isLate}) {
+				a.droppedCount++
 				unchecked.CheckedBy.Add(member)
 			}
 		}
@@ -171,15 +180,6 @@ func (a *dealingAuditor) forwardUnchecked(id protocol.SessionID, audit *dealingA
 	}
 	if len(unused.Dealings) > 0 {
 		a.node.sender.Send(a.node.replicaKey, unused)
-	}
-}
-
-// forwardLateDealing gives the replica a dealing that has followed its session. Only the replica can compare it with
-// the closing record.
-func (a *dealingAuditor) forwardLateDealing(dealer signature.PublicKey, response *message.DealResponse) {
-	if a.admitForwarding(dealer) {
-		a.node.sender.Send(a.node.replicaKey, &message.UnusedDealings{SessionID: response.SessionID,
-			Dealings: []message.UncheckedDealing{{Dealing: &response.Dealing}}})
 	}
 }
 

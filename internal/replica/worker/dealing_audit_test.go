@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
-	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // forwardingCounter counts, by member index, the dealings that a worker asks its replica to audit.
@@ -66,22 +64,4 @@ func requireForwardedDealings(t *testing.T, isReshare bool, expected forwardingC
 	if counts != expected {
 		t.Errorf("the forwarded dealings per member are %v, expected %v", counts[1:5], expected[1:5])
 	}
-}
-
-func TestKnownIssueWorkerDropsLateDealingsBeyondItsBudget(t *testing.T) {
-	cluster := protocoltest.NewCluster(4, 4, 3)
-	var counts forwardingCounter
-	n := NewNode(NodeOptions{Authority: protocol.NewAuthorityTracker(cluster.Genesis), Loop: new(eventloop.Virtual),
-		Sender: &counts, Logger: slog.New(slog.DiscardHandler)})
-	n.state.SendDelay = time.Millisecond
-	for number := range forwardingBurst + 1 {
-		n.auditor.forwardLateDealing(cluster.Genesis.Operators[0].SigningKey,
-			&message.DealResponse{SessionID: protocol.SessionID{byte(number)}})
-	}
-	knownissue.Bug{Name: "worker-drops-late-dealings"}.ExpectFailure(t, func() error {
-		if counts[2] <= forwardingBurst {
-			return fmt.Errorf("the worker has forwarded %d of %d late dealings", counts[2], forwardingBurst+1)
-		}
-		return nil
-	})
 }

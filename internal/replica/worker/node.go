@@ -10,7 +10,6 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/node/coalescing"
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
-	"github.com/fuller-keyforge/keyforge/internal/node/fairshare"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/replica/worker/outcomerelay"
 	"github.com/fuller-keyforge/keyforge/internal/replica/worker/segmentrelay"
@@ -23,14 +22,8 @@ import (
 // maxIdleUtilizationPercent leaves room for the processor time that small batches add.
 const maxIdleUtilizationPercent = 50
 
-// lateDealingCost is the replica's processor time for a dealing that follows its session.
-const lateDealingCost = 450 * time.Microsecond
-
 // maxUnreportedEntryCount bounds the ledger entries that follow a worker's state at a high rate of sessions.
 const maxUnreportedEntryCount = 2048
-
-// lateDealingLimits let the workers of one replica together use about as much as its own links may.
-var lateDealingLimits = fairshare.Limits{TotalRate: 0.02, PeerRate: 0.01, Burst: 500 * time.Millisecond}
 
 // NodeOptions are the ports of a Node.
 type NodeOptions struct {
@@ -69,7 +62,7 @@ type Node struct {
 	// utilizationPercent is that of the latest report.
 	utilizationPercent uint8
 	reported           message.RunnerStatistics
-	lateDealings       *fairshare.Meter
+	lateDealings       *lateDealingQueue
 	outcomes           *outcomerelay.Relay
 	segments           *segmentrelay.Relay
 	pads               *padDuty
@@ -83,7 +76,7 @@ func NewNode(options NodeOptions) *Node {
 	genesis := options.Authority.GetAuthority().Genesis
 	n := &Node{options: options, replicaKey: genesis.Referees[options.ReplicaIndex].Key,
 		workers:          delegation.NewTable(options.Authority, options.OnWorker),
-		isOperatorByLink: make(map[signature.PublicKey]bool), lateDealings: fairshare.NewMeter(lateDealingLimits)}
+		isOperatorByLink: make(map[signature.PublicKey]bool)}
 	operators := make(map[signature.PublicKey]bool, len(genesis.Operators))
 	for _, admission := range genesis.Operators {
 		operators[admission.SigningKey] = true
@@ -94,6 +87,7 @@ func NewNode(options NodeOptions) *Node {
 	n.segments = segmentrelay.New(segmentrelay.Config{Genesis: genesis, Loop: options.Loop, Sender: n.sender,
 		Logger: options.Logger, GetQueueSize: options.GetQueueSize, GetLeader: nodeHost{n}.GetLeader})
 	n.auditor = newDealingAuditor(n)
+	n.lateDealings = newLateDealingQueue(n.auditor)
 	n.worker = New(Config{Genesis: genesis, ReplicaIndex: options.ReplicaIndex, Loop: options.Loop,
 		Sender: n.auditor, Host: nodeHost{n}, Logger: options.Logger, HasIdleCores: n.hasIdleCores})
 	n.pads = newPadDuty(n)
@@ -179,8 +173,8 @@ func (n *Node) HandleMessage(from signature.PublicKey, received message.Message)
 func (n *Node) handleOperatorMessage(from signature.PublicKey, received message.Message) {
 	switch received := received.(type) {
 	case *message.DealResponse:
-		if !n.worker.HasSession(received.SessionID) && n.lateDealings.AdmitWork(from, lateDealingCost, n.options.Loop.Now()) {
-			n.auditor.forwardLateDealing(from, received)
+		if !n.worker.HasSession(received.SessionID) {
+			n.lateDealings.handleDealing(from, received)
 		}
 	case *message.DealingAuditResponse:
 		n.auditor.handleResponse(from, received)

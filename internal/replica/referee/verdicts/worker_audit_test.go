@@ -107,3 +107,26 @@ func TestWorkerHasItsUnservedDealingsComparedWithTheRecord(t *testing.T) {
 		}
 	}).requireEquivocationVerdict()
 }
+
+// The cheater uses up its budget at the runner, and sends its dealing 5 s after the session.
+func TestWorkerConvictsALateDealerThatHasUsedUpItsBudget(t *testing.T) {
+	var runner signature.PublicKey
+	var withheld *message.DealResponse
+	r := newWorkerRun(t, func(r *invalidShareRun, firstRunner signature.PublicKey, m *refereetest.Message) {
+		if runner = firstRunner; withheld == nil && r.corruptDealing(m) {
+			withheld = m.Content.(*message.DealResponse)
+			m.IsDropped = true
+		}
+	})
+	r.RequireSuccess(r.WaitForCall(r.StartCreate(r.Leader, "vault"), 10*time.Second))
+	if r.Loop.Advance(5 * time.Second); withheld == nil || r.isCheaterEjected() {
+		t.Fatal("expected a withheld dealing with an invalid share, and no verdict yet")
+	}
+	for range 200 {
+		r.SendMessage(r.cheater, runner, &message.DealResponse{Dealing: withheld.Dealing})
+	}
+	r.Loop.Advance(100 * time.Millisecond)
+	r.SendMessage(r.cheater, runner, withheld)
+	r.WaitUntil("the dealer is ejected", 10*time.Second, r.isCheaterEjected)
+	r.RequireEqual("the number of verdicts", len(r.Leader.GetView().Registry.Verdicts), 1)
+}
