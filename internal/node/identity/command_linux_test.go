@@ -99,6 +99,15 @@ func TestKilledPromptLeavesTheEchoOn(t *testing.T) {
 	})
 }
 
+func TestKilledPromptThatOverlapsAnotherLeavesTheEchoOn(t *testing.T) {
+	runOnTerminal(t, func() {
+		releaseFirst := killAllOnCancel(exec.CommandContext(t.Context(), "true"))
+		protocoltest.Require(runCommand(t.Context(), time.Minute, "stty -echo </dev/tty", nil))
+		defer releaseFirst()
+		TestKilledPromptLeavesTheEchoOn(t)
+	})
+}
+
 // runOnTerminal runs the test again in a process with its own session and terminal, where it calls body.
 func runOnTerminal(t *testing.T, body func()) {
 	const variable = "TEST_HAS_TERMINAL"

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,16 +28,34 @@ func killAllOnCancel(command *exec.Cmd) (release func()) {
 		defer restoreTerminal() // A killed prompt leaves the echo off.
 		return killProcessTree(command.Process.Pid)
 	}
-	return func() { _ = terminal.Close() }
+	return func() {
+		_ = terminal.Close()
+		terminalUsers.Lock()
+		defer terminalUsers.Unlock()
+		terminalUsers.count--
+	}
 }
 
-// saveTerminal returns a function that restores the terminal's settings if this process is in the foreground. Any
+// terminalUsers counts the running commands that may prompt. They share the settings from before the first of them,
+// because a later one would save those of a prompt.
+var terminalUsers struct {
+	sync.Mutex
+	count    int
+	settings *term.State
+}
+
+// saveTerminal adds one of terminalUsers. Its result restores their settings if this process is in the foreground. Any
 // other would be stopped.
 func saveTerminal(descriptor int) (restore func()) {
-	saved, savedErr := term.GetState(descriptor)
+	terminalUsers.Lock()
+	defer terminalUsers.Unlock()
+	if terminalUsers.count++; terminalUsers.count == 1 {
+		terminalUsers.settings, _ = term.GetState(descriptor) // nil after an error.
+	}
+	saved := terminalUsers.settings
 	return func() {
 		group, groupErr := unix.IoctlGetInt(descriptor, unix.TIOCGPGRP)
-		if savedErr == nil && groupErr == nil && group == syscall.Getpgrp() {
+		if saved != nil && groupErr == nil && group == syscall.Getpgrp() {
 			_ = term.Restore(descriptor, saved) // The terminal may be gone.
 		}
 	}
