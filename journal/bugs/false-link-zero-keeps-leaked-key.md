@@ -18,6 +18,8 @@ A tenant has one chain. So a holder notes, for each pair of a tenant name and a 
 
 The host has [nothing to compare link 0 with](limits-of-credentials.md), and at first still reported success. But operators copy every enrollment. Each now notes the first one that is activated for a tenant name and a recovery key, and attests no link of another root. It still stores that link, so the leaked key stops while the command fails. An operator that 0.5.0 has run copies the records once more.
 
+A later tester found that the note lapsed only at `operator reset`, so a repeated enrollment got no attestations until then. It now lapses when the operator learns of the last resort. That gives up nothing: replicas that are compromised by then supply the enrollment that it copies after the reset.
+
 ## Test
 
 `TestReplacementInAFalseChainEndsTheSigningOfTheLeakedKey` and `TestOnlyTheFirstActivatedEnrollmentIsLinkZero` in `internal/pool/operator`. `TestOperatorsAttestNoLinkOfAChainWithAFalseLinkZero` in `internal/replica/referee/signingservice` fails without the second fix. It replaces an expected failure whose operators attested anything, and which no client could have passed.

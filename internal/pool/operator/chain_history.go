@@ -102,7 +102,7 @@ func (n *Node) hasFalseRoot(rootDigest protocol.Digest) bool {
 	if err != nil {
 		n.stopOnError(err)
 	}
-	if !exists {
+	if !exists || n.recoveries.lossTerm > n.retention.restartTerm { // The notes have lapsed before the reset.
 		return false
 	}
 	enrolled := n.readRoot(buildEnrolledRootKey(&claimed))

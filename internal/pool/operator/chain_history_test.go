@@ -81,7 +81,10 @@ func TestOnlyTheFirstActivatedEnrollmentIsLinkZero(t *testing.T) {
 	requireFalseRoot("first", false)
 	requireFalseRoot("canceled", true)
 	requireFalseRoot("key of the replicas", true)
+	p.recoveries.lossTerm = 1 // The operator waits for its reset.
+	requireFalseRoot("after the last resort", false)
 	p.retention.restartCopy(1)
 	enrollKey(1, "after the last resort", false)
 	requireFalseRoot("after the last resort", false)
+	requireFalseRoot("first", true)
 }
