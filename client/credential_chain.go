@@ -92,10 +92,13 @@ func (c *Client) updateChains(
 // selectChain returns the active chain in status. It must have recoveryKey, and be the client's own if that is active.
 func (c *Client) selectChain(status *SpendingKeyStatus, recoveryKey protocol.SpendingKey) (*TrustedChain, error) {
 	claimed, err := convertChain(status)
-	trusted := c.chains.findChain(status.GetTenant())
+	trusted, tenant := c.chains.findChain(status.GetTenant()), c.pin.tenant.getName()
 	switch {
 	case err != nil:
 		return nil, err
+	case tenant != "" && tenant != status.GetTenant():
+		return nil, newVerificationError("the referee reports the credential chain of tenant %q, expected %q; tell the "+
+			"administrators", status.GetTenant(), tenant)
 	case trusted != nil && !trusted.IsPending && (claimed == nil || !claimed.hasSameRoot(trusted)):
 		return nil, newVerificationError("the referee lacks the credential chain with recovery key %s, which this client "+
 			"enrolled; tell the administrators", trusted.RecoveryKey)
