@@ -90,8 +90,9 @@ func (s *linkStatement) describeEffect() string {
 	}
 	if !s.backdatedAt.IsZero() {
 		text += fmt.Sprintf(". WARNING: the request is dated after this machine's time, %s, which the link gets instead. "+
-			"If that time is wrong, three compromised replicas could override the link with one that they have withheld, so "+
-			"set the clock and repeat this command. Otherwise distrust the host that sent the request",
+			"If that time is wrong, three compromised replicas could override the link with one that they have withheld, and "+
+			"after a last resort no key may sign, so set the clock and repeat this command. Otherwise distrust the host that "+
+			"sent the request",
 			s.backdatedAt.UTC().Format(time.RFC3339))
 	}
 	return text

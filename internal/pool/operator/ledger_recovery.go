@@ -146,6 +146,9 @@ func (n *Node) applyRecoveries() {
 		n.scheduleForkNotice()
 		n.requestExtensionProof()
 	}
+	if n.isLossPending() { // A replacement before the reset must outrank the lost links.
+		n.links.reportAllLinks()
+	}
 }
 
 // GetLastResortTerm returns the term of the latest last resort whose fence or record has arrived, or 0.

@@ -13,6 +13,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
+	"github.com/fuller-keyforge/keyforge/internal/session/signing"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
@@ -237,6 +238,31 @@ func TestSlowRecoveryMachineReplacesAKeyAfterALastResort(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueHoldersOfALostLinkRefuseABackdatedOne(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		s.selectVersionNow(protocol.Version7)
+		requireSuccess(t, s.enrollTwoApprovers(t))
+		time.Sleep(time.Minute)
+		slowLink := s.prepareLink(t, "next", nil) // A machine that is an hour slow gives its link this sequence.
+		time.Sleep(time.Hour)
+		lost := s.prepareLink(t, "lost", nil)
+		s.commitLastResortNow()
+		holder := signing.Policy{Authority: s.fixture.GetView().GetAuthority(),
+			ReadLink:  func(protocol.Digest) (protocol.ChainLink, error) { return *lost, nil },
+			StoreLink: func(protocol.Digest, *protocol.ChainLink) error { return nil }}
+		if !s.submitLink(s.signLink(*slowLink)) {
+			t.Fatal("the API refuses the backdated link")
+		}
+		knownissue.Bug{Name: "backdated-link-stops-signing"}.ExpectFailure(t, func() error {
+			return holder.RememberChain(s.getChain())
+		})
+		time.Sleep(time.Second)
+		if !s.submitLink(s.prepareLink(t, "last", nil)) || holder.RememberChain(s.getChain()) != nil {
+			t.Error("the API or the holder refuses the next link, from a correct clock")
+		}
+	})
 }
 
 // Release 0.5.0 ignores the branch in a request, and returns only the link's signature.

@@ -67,6 +67,27 @@ func TestOperatorsReturnALostLinkToTheServingLedger(t *testing.T) {
 	}
 }
 
+func TestHaltedOperatorsReturnALostLink(t *testing.T) {
+	f := startFixture(t, refereetest.Options{})
+	f.enrollKey("leaked")
+	backup := f.TakeBackup()
+	f.commitTenantRecord(ledgertest.NewLink(f.Leader.GetView(), f.tenant, deriveSigner("successor")))
+	f.createKey("lost")
+	f.RestoreBackup(backup)
+	f.AuthorizeRecovery(f.Replicas[0].GetView().ComputeCheckpoint())
+	f.WaitForLeader()
+	f.Loop.Advance(time.Minute)
+	f.WaitUntil("the link is recorded", 6*time.Second, func() bool { return f.checkActiveKey("successor") == nil })
+	for id, n := range f.Operators {
+		if !n.GetStatus().NeedsReset {
+			t.Errorf("operator %d is not halted", id)
+		}
+	}
+	f.ResetOperators()
+	f.AcceptLossAsTenant()
+	f.RequireSuccess(f.signMessage(f.createKey("vault"), "successor"))
+}
+
 func TestHoldersRefuseAReplacedKeyWhileTheLedgerLacksItsLink(t *testing.T) {
 	f := startWithLostReplacement(t)
 	publicKey := f.createKey("vault")
