@@ -1,11 +1,12 @@
 """Long faults that need no recovery. The load continues, and no other fault or procedure may run."""
 
+import pathlib
 import re
 import shutil
 import time
 
 from cluster.cluster import kill_nodes, start_nodes
-from cluster.node import SECOND_MACHINE_STATUS
+from cluster.node import SECOND_MACHINE_STATUS, Node
 from recording.threads import AbortedRunError
 from recording.vault_load import VaultLoad
 
@@ -13,6 +14,7 @@ OUTAGE_KINDS = {
     "two_replicas_away": "three or five replicas are down for over 30 s, and two of them stay away",
     "lost_pool": "all honest operators are down for longer than repair.lost_after, and three stay away",
     "returning_machine": "a replica's machine is replaced, and the old one starts again",
+    "first_disks": "two replicas start on their disks from before every disaster and every replacement of a key",
 }
 DEFAULT_LOST_AFTER = "5s"
 REPLICA_OUTAGE_SECONDS, POOL_OUTAGE_SECONDS = 32, 16
@@ -25,6 +27,11 @@ class Outages:
         self.cluster = vault_load.run.cluster
         self.vault_load = vault_load
         self.generator = self.run.create_generator("outages")
+        self.first_disks: dict[Node, pathlib.Path] = {}
+        if "first_disks" in self.run.options.outages:
+            for node in self.generator.sample(self.cluster.replicas, 2):
+                node.take_snapshot()
+                self.first_disks[node] = node.snapshots.pop()
 
     def expect_new_key(self, promise: str, situation: str) -> None:
         tenant, vault_id = self.vault_load.tenants["tenant-4"], f"outage-{time.monotonic_ns()}"
@@ -91,10 +98,19 @@ class Outages:
         self.expect_new_key("R5", "after the return of an old machine")
         fault.end = time.time()
 
+    def restore_first_disks(self) -> None:
+        fault = self.run.record_fault("first_disks", self.first_disks)
+        for node, snapshot in self.first_disks.items():
+            node.replace_disk(snapshot)
+        start_nodes(self.first_disks)
+        self.run.wait_for_readiness(self.cluster.replicas, "the return of disks from before every disaster", "R1")
+        fault.end = time.time()
+
     def run_outage(self, kind: str) -> None:
         self.run.wait_for_readiness(self.cluster.replicas + self.run.list_honest_operators(), "the last fault")
         {
             "two_replicas_away": self.keep_two_replicas_away,
             "lost_pool": self.stop_pool,
             "returning_machine": self.return_old_machine,
+            "first_disks": self.restore_first_disks,
         }[kind]()
