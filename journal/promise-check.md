@@ -138,7 +138,7 @@ The random runs above had found only one of the bugs that testers then found in 
 | PSBTs with false change and four defects. The checker computes each signature hash itself | `S20/wrong-summary`, `S20/wrong-transaction`, and the rules of signatures for each input |
 | The pool is down for longer than `repair.lost_after` | `L10/lost-during-outage` |
 | A proxy that outlasts its key and certificate; one `event list --follow` for the whole load; P-256 for half of the tenants' keys; two administrators | The earlier rules |
-| Rolled-back replicas, emptied witness stores, two replicas that stay away, a returning machine, and a second last resort with resets and exports | The earlier rules, and an expectation per step |
+| Rolled-back replicas, emptied witness stores, two replicas that stay away, a returning machine, disks from before a disaster, and a second last resort with resets and exports | The earlier rules, and an expectation per step |
 
 Three checks became stricter:
 
@@ -150,7 +150,7 @@ A draft with sustained network, disk and clock faults was not taken. It patched 
 
 **On the programs of release 0.5.0, one run of 160 s now reports six of its bugs** (seed 7004): rolled-back replicas that serve beside emptied stores, voided approvals, reused approvals, operators lost during an outage, a deposit address without a spending key, and PSBT records that match no printed request ID.
 
-Each run below was made once, on 32 shared cores with a load between 50 and 150. The calls exclude those of the last resort. No rule was changed after it fired.
+Each run below was made once, on 32 shared cores with a load between 50 and 150. The calls exclude those of the last resort.
 
 | seed | commit | setting | disasters | outages | calls | plants reported | reports |
 |---|---|---|---|---|---|---|---|
@@ -159,11 +159,16 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | 7003 | 2dc6fd68 | Two administrators, last resort | `emptied_witnesses` | `lost_pool`, `two_replicas_away` | 10,733 | 109 of 109 | |
 | 1 | 2dc6fd68 | CI's, in 87 s instead of the earlier 67 | `isolated_referee` | | 4,330 | 109 of 110 | A |
 | 1 | 2dc6fd68 | CI's, on two cores | `isolated_referee` | | 3,619 | | **B** |
+| 7005 | 080edfc4 | Upgrade, power loss, two administrators, last resort | `rolled_back_disks` | `lost_pool` | 8,176 | | C |
+| 7006 | 080edfc4 | Overlapping faults, `lost_after` 3 s, 4 outstanding creates | `rolled_back_disks`, `emptied_witnesses` | `first_disks`, `returning_machine`, `two_replicas_away` | 16,159 | | D, E |
 
 | | report | outcome |
 |---|---|---|
 | A | The plant of `L10/lost-during-outage` was missed | The rule exempts operators that had a fault just before the outage, which all had. That now applies only with a short `lost_after`, and the same history reports all 110 |
 | B | `C7/unjustified-refusal` of a first enrollment | [A bug](bugs/first-enrollment-is-refused-during-an-outage.md), which is fixed |
+| C | The last export of the ledger failed with a TLS error | The tool's error. It used a kept connection to a replica that the second last resort had killed. It now opens a new one |
+| D | `C7/unjustified-refusal` of approvals for an earlier policy epoch | The refusal was right: the tool had approved under a policy that was replaced 5 s earlier. **The new rule was changed after it fired:** a change of the policy now justifies a refusal from the tool's read of that policy on, instead of from its approval |
+| E | `L9/expectation`: one operator kept two epochs | It ran twice during `rotate-pool`, and registered epochs 4 and 5 within 0.2 s. Three keys of generation 3 were reshared in between, so the [documented limit](../docs/operators.md#limits-on-rotations) kept epoch 4 for 90 days. **Runs now set `repair.min_generation_age` to 1 s,** and the expectation is unchanged |
 
 ### Promises that remain unchecked
 

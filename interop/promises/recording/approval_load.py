@@ -8,7 +8,7 @@ import time
 from formats.records import NO_POLICY, Policy
 from recording.sign_request import Approvals, SignRequest
 from recording.signing_load import SigningLoad
-from recording.tenants import APPROVING_TENANT, Link
+from recording.tenants import APPROVING_TENANT
 from recording.threads import Loop, map_in_parallel
 
 APPROVAL_LIFETIME = 3600
@@ -34,7 +34,7 @@ class ApprovalLoad:
 
     def submit_request(self, request: SignRequest, request_id: bytes = b"") -> None:
         """Authorize request with the current spending key, under request_id or else a new ID."""
-        link = Link(self.tenant.links[-1].signer, request.link.policy, request.link.policy_epoch)
+        link = dataclasses.replace(request.link, signer=self.tenant.links[-1].signer)
         self.signing_load.sign_with_api(
             dataclasses.replace(request, link=link, request_id=request_id or os.urandom(16))
         )

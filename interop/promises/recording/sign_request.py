@@ -99,6 +99,7 @@ class SignRequest:
             "approvers": [approver.public_key_hex for approver in approvers],
             "approval_id": f"{self.approvals.expiry} {salt.hex()}" if self.approvals else "",
             "approval_time": self.approvals.signing_time if self.approvals else 0,
+            "policy_time": self.link.read_time if self.approvals else 0,
             "defect": self.defect,
             "message_digest": self.compute_message_digest(salt).hex(),
             "tweaks": tuple(tweak.hex() for tweak in self.list_visible_tweaks()),
