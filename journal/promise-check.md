@@ -161,6 +161,8 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | 1 | 2dc6fd68 | CI's, on two cores | `isolated_referee` | | 3,619 | | **B** |
 | 7005 | 080edfc4 | Upgrade, power loss, two administrators, last resort | `rolled_back_disks` | `lost_pool` | 8,176 | | C |
 | 7006 | 080edfc4 | Overlapping faults, `lost_after` 3 s, 4 outstanding creates | `rolled_back_disks`, `emptied_witnesses` | `first_disks`, `returning_machine`, `two_replicas_away` | 16,159 | | D, E |
+| 7007 | ed2752e8 | Power loss, last resort | `whole_cluster` | `first_disks` | 6,150 | 108 of 108 | |
+| 1 | 7f9ab62b | CI's | `isolated_referee` | | 4,462 | | F |
 
 | | report | outcome |
 |---|---|---|
@@ -169,6 +171,7 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | C | The last export of the ledger failed with a TLS error | The tool's error. It used a kept connection to a replica that the second last resort had killed. It now opens a new one |
 | D | `C7/unjustified-refusal` of approvals for an earlier policy epoch | The refusal was right: the tool had approved under a policy that was replaced 5 s earlier. **The new rule was changed after it fired:** a change of the policy now justifies a refusal from the tool's read of that policy on, instead of from its approval |
 | E | `L9/expectation`: one operator kept two epochs | It ran twice during `rotate-pool`, and registered epochs 4 and 5 within 0.2 s. Three keys of generation 3 were reshared in between, so the [documented limit](../docs/operators.md#limits-on-rotations) kept epoch 4 for 90 days. **Runs now set `repair.min_generation_age` to 1 s,** and the expectation is unchanged |
+| F | A plant raised an exception | The tool's error: it paired a Bitcoin address with an Ed25519 key. The same history now reports all 110 |
 
 ### Promises that remain unchecked
 

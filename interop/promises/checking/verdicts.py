@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from checking.context import Context, Violation, describe_call, format_time
 from checking.timelines import CLOCK_TOLERANCE, group_by
 from cluster.cheaters import DEALER_BEHAVIORS, PROVABLE_BEHAVIORS, RUNNER_BEHAVIORS
-from history import MIN_FAULTLESS_KEY_COUNT, Cheat
+from history import FAULT_EFFECT_SECONDS, MIN_FAULTLESS_KEY_COUNT, Cheat
 
 MAX_EXCLUDING_FRACTION = 0.5
 
@@ -105,7 +105,7 @@ def check_exclusions(context: Context) -> Iterator[Violation]:
     lying_sessions, sessions, exclusions = list_sessions_of_lying_runners(context), set[str](), dict[str, str]()
     for key in context.keys:
         record = context.ledger.find_record(key.ledger_index)
-        if key.generation or not record or context.has_fault(record.time - 5, record.time):
+        if key.generation or not record or context.has_fault(record.time - FAULT_EFFECT_SECONDS, record.time):
             continue
         sessions.add(key.session_id)
         if names := set(key.committee) - set(key.list_dealers()) - set(context.history.cheaters):

@@ -6,7 +6,7 @@ import random
 import time
 
 from cluster.node import Node
-from history import MIN_FAULTLESS_KEY_COUNT, Json, Key, ShareExport
+from history import FAULT_EFFECT_SECONDS, MIN_FAULTLESS_KEY_COUNT, Json, Key, ShareExport
 from recording.client import Identity
 from recording.monitors import Archive, NodeMonitor, record_ledger
 from recording.read_load import ReadLoad
@@ -115,6 +115,8 @@ class Audit:
             if (request[0].name, request[1]) not in known_vaults
         }
         map_in_parallel(lambda request: vault_load.create_key(*request), missing_vaults.values())
+        last_fault_end = max((fault.end for fault in self.run.history.faults), default=0)
+        time.sleep(min(max(last_fault_end + FAULT_EFFECT_SECONDS - time.time(), 0), FAULT_EFFECT_SECONDS))
         for index in range(MIN_FAULTLESS_KEY_COUNT):
             vault_load.create_key(self.tenants["tenant-5"], f"faultless-{index}", "ed25519")
         for tenant in self.tenants.values():
