@@ -1,6 +1,6 @@
 # Invented sessions keep an operator busy
 
-**Open.** No fix was built, for lack of time.
+**Open.** Three simple fixes were built, and failed.
 
 ## Found by
 
@@ -24,6 +24,18 @@ A descriptor needs one replica's signature, and each session has 32 free updates
 | Beyond a debt, require another replica's confirmation of the descriptor's context | The one to try. It adds a round trip at saturation, and today's confirmation names only the ID and the opening |
 
 Ten dealers' orders for pads are a different path, with a rate limit per replica. They can still make an operator with a tenth of a core offline.
+
+## Failed attempts
+
+Each charged a session's first updates to its replica, whose credit is 0.05 cores. All ran in virtual time, with an honest referee.
+
+| charge | result |
+|---|---|
+| 10 ms for every update | The expected failure passes. But at 150 keys a second without a fault, the highest latency is 10.8 s, where the limit is 2 s. With a silent member it is 48 s |
+| 10 ms for an update with dealings | With one dealer that is 60 ms late at 100 keys a second, 1,272 of 1,500 keys are disputed instead of none |
+| 2 ms for an update with dealings | The expected failure and the load tests pass, but only because the charge is a tenth of the cost. By counting, 25 updates a second at 20 ms still take half a core, so the symptom stays. Updates without dealings stay free |
+
+A charge that is high enough to protect a small operator also stops honest disputes. So the member must tell real sessions from invented ones, as in the last option.
 
 ## Test
 
