@@ -163,6 +163,7 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | 7006 | 080edfc4 | Overlapping faults, `lost_after` 3 s, 4 outstanding creates | `rolled_back_disks`, `emptied_witnesses` | `first_disks`, `returning_machine`, `two_replicas_away` | 16,159 | | D, E |
 | 7007 | ed2752e8 | Power loss, last resort | `whole_cluster` | `first_disks` | 6,150 | 108 of 108 | |
 | 1 | 7f9ab62b | CI's | `isolated_referee` | | 4,462 | | F |
+| 7008 | 7f9ab62b | Upgrade, two administrators, last resort, at a load of up to 490 | `emptied_witnesses` | `returning_machine` | 5,022 | 105 of 107 | G |
 
 | | report | outcome |
 |---|---|---|
@@ -172,6 +173,7 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | D | `C7/unjustified-refusal` of approvals for an earlier policy epoch | The refusal was right: the tool had approved under a policy that was replaced 5 s earlier. **The new rule was changed after it fired:** a change of the policy now justifies a refusal from the tool's read of that policy on, instead of from its approval |
 | E | `L9/expectation`: one operator kept two epochs | It ran twice during `rotate-pool`, and registered epochs 4 and 5 within 0.2 s. Three keys of generation 3 were reshared in between, so the [documented limit](../docs/operators.md#limits-on-rotations) kept epoch 4 for 90 days. **Runs now set `repair.min_generation_age` to 1 s,** and the expectation is unchanged |
 | F | A plant raised an exception | The tool's error: it paired a Bitcoin address with an Ed25519 key. The same history now reports all 110 |
+| G | Two plants were missed | Both plants were corrected, and the same history now reports all 107. That of `B4b` had no session ID, like a cheat of that run's lying runner, and so got a label |
 
 ### Promises that remain unchecked
 
