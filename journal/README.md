@@ -104,8 +104,8 @@ Each file records one design decision: the problem, the options with their figur
 | [ledger-split](ledger-split.md) | The ledger's packages, and its table of rules | |
 | [structure](structure.md) | Names with one meaning, overlapping mechanisms, and large types | |
 | [recovery-records](recovery-records.md) | The witness set, the two kinds of recovery, and suspended tenants | |
-| [rejoin](rejoin.md) | Old and empty disks | [rejoin-without-all-replicas](rejoin-without-all-replicas.md) |
-| [rejoin-without-all-replicas](rejoin-without-all-replicas.md) | Serving after a power failure while one or two replicas stay down | |
+| [rejoin](rejoin.md) | Old and empty disks | |
+| [rejoin-without-all-replicas](rejoin-without-all-replicas.md) | An undone attempt to serve after a power failure while one or two replicas stay down | |
 | [log-retention](log-retention.md) | Keeping the Raft log for a replica that copies the ledger | |
 | [one-process-per-replica](one-process-per-replica.md) | A replaced machine that returns | |
 | [machine-generations](machine-generations.md) | A replaced machine that starts a new process | [one-running-version](one-running-version.md) |

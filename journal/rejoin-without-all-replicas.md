@@ -1,5 +1,7 @@
 # Rejoining without all five replicas
 
+> **Undone.** Commits 8443c045 and aab35d6f built this rule, and it [allowed two leaders](#why-it-was-undone). The sections before that describe the attempt, and not the product.
+
 ## Problem
 
 After three or more replicas had stopped, [all five had to run](bugs/restart-needs-all-five-replicas.md). A replica cannot tell an old disk from a current one, so a poll that misses a peer can miss the only copy of a commit. The manual's remedy was to start the missing replicas with empty disks, which takes the same risk, by hand, and without evidence.
@@ -31,7 +33,7 @@ The check after the election remains, and is what keeps replicas from answering.
 - **Fences.** A restarted replica has forgotten its promise, and can now form a quorum with those that it had fenced. That is the counterexample of [`recover --intact`](rejoin.md#fences). It takes 30 s, so a fence whose boot has been silent for 25 s needs a confirmed check. A younger one waits up to 1 s for a contradiction, which covers a holder whose clock stood still.
 - **Promises.** A running replica's promise bound until a holder confirmed its withdrawal, so three running replicas could wait for ever. It now ends after 30 s.
 
-## What remains
+## Its known limits
 
 - If the old disks and the absent replicas are three or more, commits that were never witnessed can be dropped. A replica that has applied them needs an empty disk, and up to f witnesses can have a conflicting head. A poll of five with three old disks has the same effect. The simulation lets the witnesses catch up before it adds an old disk, because its checks take a dropped commit for a fork.
 - A compromised replica can confirm falsely. Beside an old disk and absent replicas, the referee then serves nothing until a recovery.
@@ -46,3 +48,26 @@ The check after the election remains, and is what keeps replicas from answering.
 | Real processes, killed twice under 16 concurrent creates; three started again, on a loaded machine | Ready after 32 and 34 s, with all 387 acknowledged keys. The other two then rejoined |
 
 The model checker has no witnesses, and does not cover this rule.
+
+## Why it was undone
+
+A model that tested the rule on real processes found [four bugs](bugs/rejoin-by-witnesses-elects-two-leaders.md). The old bug only cost availability.
+
+The check shows that nothing was acknowledged *before* it, and stops nobody afterwards. The rule took that for enough, because "the earlier boots have ended". They need not have: two processes can have one replica's key, and then two sets of three replicas share no process. The poll of all five, and a promise that never expires, are what had told the other set or bound it.
+
+| counterexample | the part that allows it |
+|---|---|
+| Two replicas are partitioned, and a replaced machine boots beside them. The ledger is idle for 30 s, so the witnesses confirm. Its replacement still runs with the other two | The partial poll. The term's jump then lets the stale group win |
+| Two holders admit a replacement by the exclusion of its hung predecessor. That resumes beside the two excluded replicas | The promise that ends after 30 s. No poll is involved |
+
+None of the runs above had a second process with one key.
+
+The rule by which [a survivor joins a recovery](bugs/partial-recovery-elects-no-leader.md#a-survivor-becomes-the-third) also waits 30 s, and stays. It needs all four peers and the administrators' signature, and neither a check nor an expiry.
+
+## What a sound fix needs
+
+- **A fence at the witnesses.** Before anyone votes, a quorum of witnesses must durably refuse the absent replicas' segments and lease renewals, and `segment.LeaseWait` must pass. The log is compared with the heads that they report with that fence. A recovery does this by a new witness term.
+- **An authority for it.** Administrators sign today's fences. One that replicas sign needs a new record and witness format, must be useless to one compromised replica, and must order two groups that both request it.
+- **Promises that still never expire,** since a replacement relies on them for as long as the old process lives.
+- **A way back for the dropped branch.** A running replica with a dropped commit must withdraw, and a witness that stores one must accept the new term.
+- **Tests with two processes per replica,** in the random schedules too.

@@ -1,7 +1,5 @@
 # Rejoining with an old or empty disk
 
-> **Superseded in part** by [rejoin-without-all-replicas](rejoin-without-all-replicas.md): the need for all five, and the lifetime of a fence.
-
 ## Problem
 
 Raft assumes that a replica remembers its votes and acknowledgements. A replica that returns with an old or empty disk can help elect a leader that lacks a committed key, and it cannot tell an old disk from an intact one. So every start is treated as a possible loss.

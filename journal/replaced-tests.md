@@ -893,7 +893,7 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 
 | test | change |
 |---|---|
-| `TestFourReplicasServeAfterAllFiveHaveStopped` | No longer an expected failure. It has a stand-in for the witnesses, and also covers three replicas |
+| `TestFourReplicasServeAfterAllFiveHaveStopped` | The expected failure again, unchanged, because [its fix was undone](rejoin-without-all-replicas.md#why-it-was-undone). The tests of that fix, and its outage in the simulation, are deleted |
 | `TestPartitionOfReplacementDoesNotAdmitOldMachine`, `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` | They expected that the old machine is never admitted, which [no rule can ensure](machine-generations.md#what-no-rule-can-prevent). With the same steps, `TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition` and `TestReplacementReturnsAfterTwoPeersHaveAdmittedOldMachine` require a new boot of the replacement, and the second that it displaces the old machine |
 | `TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine` | Its last step expects a new boot of the replacement instead of its exit |
 | `TestReplicaMovesBackWithEmptyOrOldDisk`, `TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement` | They required that an old disk keeps its returning replacement out, which was [the bug](bugs/old-machine-displaces-its-replacement.md). Only an emptied or copied disk does so now |

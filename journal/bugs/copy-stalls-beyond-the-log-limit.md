@@ -23,7 +23,7 @@ A replica copies a state only if two peers report its digest. One holds it, and 
 
 A fix is possible, and was not built. The stale replicas could rebuild their state from the holder's ledger entries, as a recovery does. A recovery trusts those because administrators have signed their root. Without them, the rebuild needs a certified checkpoint for the pruned entries, a full verification of all later ones, and a way to continue the holder's log that a liar cannot use to make current replicas drop theirs.
 
-The [witnesses' check of a log](../rejoin-without-all-replicas.md) does not help. It confirms the holder's entries, but not the rows that it has derived from them. The later round that built it had no time for the rebuild.
+The [witnesses' check of a log](../rejoin-without-all-replicas.md), since undone, did not help. It confirmed the holder's entries, but not the rows that it had derived from them. The later round that built it had no time for the rebuild.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# After three replicas had stopped, all five had to run
+# After three replicas have stopped, all five must run
 
 ## Found by
 
@@ -14,12 +14,10 @@ The replicas had no evidence that their disks were current, except each other's 
 
 ## Fix
 
-After 30 s, three replicas rejoin [if the witnesses confirm their best log](../rejoin-without-all-replicas.md).
+None. Commit 8443c045 let three replicas rejoin after 30 s if the witnesses confirmed their best log, and was undone, because it [allowed two leaders and stale reads](rejoin-by-witnesses-elects-two-leaders.md): an old machine beside two partitioned replicas passed the check, and a replaced process outlasted the promise that had admitted its replacement.
+
+A check of the past stops no absent replica. A [sound fix](../rejoin-without-all-replicas.md#what-a-sound-fix-needs) must fence those at the witnesses first. There was no time for that.
 
 ## Test
 
-`TestThreeReplicasServeAfterAllFiveHaveStopped` and `TestReplicaReturnsToTwoRunningOnes` fail without the fix, and the first also if the check ignores unapplied entries. `TestFourReplicasServeAfterAllFiveHaveStopped` is no longer an expected failure, and now has a stand-in for the witnesses. `TestOldDisksBesideAbsentReplicasDoNotRejoin`, `TestThreeFencedReplicasDoNotRejoin`, `TestExclusionThatARejoinHasBrokenAdmitsNoOldDisk` and `TestReplicaWithDroppedCommandsServesNoRead` cover the refusals.
-
-## Cost
-
-A replica that restarts beside only two others waits one round trip to the witnesses, or 1 s during their outage. If it was away for over 25 s, it waits until they confirm. There are two more message kinds between replicas, and nothing new is stored.
+`TestFourReplicasServeAfterAllFiveHaveStopped` is expected to fail. The next attempt must also pass the tests of `replication/second_quorum_test.go`.

@@ -166,7 +166,7 @@ func NewNode(options Options) (*Node, error) {
 		Loop: options.Loop, Storage: options.Storage, Random: options.Random, Logger: options.Logger,
 		Limits: options.ReplicationLimits, OnLeadershipChange: n.handleLeadershipChange, OnFailure: n.stopOnError,
 		OnAppend: n.precomputeCommands, ExpandCommand: n.expandCommand, IsSaturated: n.isSaturatedByDemand,
-		IsSaturatedByOwnWork: options.IsSaturatedByOwnWork, GetProposalInterval: n.getProposalInterval, CheckLog: n.checkLog,
+		IsSaturatedByOwnWork: options.IsSaturatedByOwnWork, GetProposalInterval: n.getProposalInterval,
 		Threshold: uint32(genesis.Threshold), FaultLimit: uint32(genesis.CommitteeSize - genesis.Threshold),
 		Send: func(to replication.ReplicaID, payload []byte) {
 			n.sender.Send(genesis.Referees[to-1].Key, &message.Replication{Payload: payload})

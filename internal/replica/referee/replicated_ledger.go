@@ -152,46 +152,6 @@ func (m *replicatedLedger) ServeRebuild(request []byte, maxBytes int) []byte {
 	return response
 }
 
-// checkLog implements replication.Config.CheckLog. After a crash, the witnesses can hold entries that the replicas have
-// only in their Raft logs, so it applies commands to a batch that it discards.
-func (n *Node) checkLog(commands [][]byte, done func(replication.LogCheckResult)) {
-	batch := n.options.Storage.State.NewBatch()
-	finishCheck := func(isConfirmed, isContradicted bool) {
-		batch.Close()
-		switch {
-		case isConfirmed:
-			done(replication.LogConfirmed)
-		case isContradicted:
-			done(replication.LogContradicted)
-		default:
-			done(replication.LogUnconfirmed)
-		}
-	}
-	view, err := n.previewCommands(batch, commands)
-	if err != nil {
-		n.config.Logger.Warn("cannot compare the Raft log with the witnesses", "error", err)
-		finishCheck(false, false)
-		return
-	}
-	n.router.DeliverEvent(machine.LogCheckRequested{View: view, Done: finishCheck})
-}
-
-// previewCommands returns the ledger in batch after it has applied commands there.
-func (n *Node) previewCommands(batch kv.ReadWriter, commands [][]byte) (*ledger.View, error) {
-	preview, err := ledger.Load(batch, n.config.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	preview.SetVaultHashKey(n.options.Keys.DeriveVaultHashKey())
-	for _, command := range commands {
-		if _, err := preview.Apply(batch, command); err != nil {
-			return nil, err
-		}
-	}
-	preview.Publish()
-	return preview.GetView(), nil
-}
-
 // precomputeCommands uses other cores while Raft replicates commands.
 func (n *Node) precomputeCommands(commands [][]byte) {
 	const commandsPerGoroutine = 8

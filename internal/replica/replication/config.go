@@ -115,9 +115,6 @@ type Config struct {
 	OnAppend func(commands [][]byte)
 	// ExpandCommand, if set, returns prefix followed by the command of an Abbreviation, in a new slice, or nil.
 	ExpandCommand func(prefix, abbreviated []byte, checksum uint32) []byte
-	// CheckLog, if set, lets a quorum rejoin without the other replicas. It calls done once, with whether the loaded
-	// state, followed by commands, holds every acknowledged command. It must not change the state.
-	CheckLog func(commands [][]byte, done func(LogCheckResult))
 	// IsSaturated, if set, reports whether the load takes all processor time, so that any leader would be slow.
 	IsSaturated func() bool
 	// IsSaturatedByOwnWork, if set, reports whether this replica limits the rate, so that larger batches raise it.

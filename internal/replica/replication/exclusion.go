@@ -20,10 +20,6 @@ const (
 	// doubles that, up to maxFailedCatchUpCount.
 	progressTicks         = 100
 	maxFailedCatchUpCount = 10
-	// With a Config.CheckLog, a replica can break its promise after downTicks: by a rejoin without the holders, or
-	// because those confirm no withdrawal. So an exclusion needs a confirmed check once its boot has been silent for
-	// exclusionLifetime.
-	exclusionLifetime = downTicks * tickInterval * 5 / 6
 )
 
 // replicaSet has the bit 1<<id for each member.
@@ -171,8 +167,7 @@ func (n *Node) listExcludedReplicas() (excluded replicaSet) {
 	for _, p := range n.peers {
 		holderCount := 0
 		for _, holder := range n.peers {
-			if sendTime := holder.exclusionSendTimes[p.id-1]; sendTime != 0 && holder.probes.answeredTime <= sendTime &&
-				(n.config.CheckLog == nil || n.uptime < sendTime+downTicks*tickInterval) {
+			if sendTime := holder.exclusionSendTimes[p.id-1]; sendTime != 0 && holder.probes.answeredTime <= sendTime {
 				holderCount++
 			}
 		}
@@ -212,14 +207,13 @@ func (n *Node) describeExclusions(pollID uint64) *exclusionReport {
 	report := &exclusionReport{id: pollID}
 	for _, p := range n.peers {
 		report.boots[p.id-1], report.exclusions[p.id-1] = p.boot, p.previousExclusion
-		report.isExpired = report.isExpired || p.previousExclusion.replicas != 0 && p.isPreviousExclusionExpired
 	}
 	return report
 }
 
 // checkExclusions reports whether the reports of current prove that the absent replicas have taken part in no commit or
 // election beyond tally.
-func (n *Node) checkExclusions(current *poll, absent replicaSet, tally pollTally) bool {
+func (n *Node) checkExclusions(current *poll, tally pollTally) bool {
 	reportCount := 0
 	for _, report := range current.exclusionReports {
 		if report == nil {
@@ -228,13 +222,13 @@ func (n *Node) checkExclusions(current *poll, absent replicaSet, tally pollTally
 		reportCount++
 		for index, f := range report.exclusions {
 			id, boot := ReplicaID(index+1), n.boot
-			if current.exclusionReports[index] != nil || absent.containsReplica(id) {
+			if current.exclusionReports[index] != nil || current.absent.containsReplica(id) {
 				continue
 			}
 			if p := n.getPeer(id); p != nil {
 				boot = p.boot
 			}
-			if report.boots[index] != boot || !f.coversReplicas(absent, tally) {
+			if report.boots[index] != boot || !f.coversReplicas(current.absent, tally) {
 				return false
 			}
 		}

@@ -139,8 +139,6 @@ type testCluster struct {
 	blocked  [ReplicaCount + 1][ReplicaCount + 1]bool
 	// closesLinks reports each partition and crash to the peers. allowsForks disables the checks across replicas.
 	closesLinks, allowsForks bool
-	// checkLog, if set, gives the replicas that start afterwards a Config.CheckLog.
-	checkLog func(r *testReplica, commands [][]byte) LogCheckResult
 	// intercept may take over the delivery of a message by returning true.
 	intercept func(from, to ReplicaID, content body, deliver func()) bool
 
@@ -247,12 +245,6 @@ func (c *testCluster) startReplicas(ids ...ReplicaID) {
 		})
 		if err == nil {
 			r.node = node
-			if c.checkLog != nil {
-				node.config.CheckLog = func(commands [][]byte, done func(LogCheckResult)) {
-					result := c.checkLog(r, commands)
-					node.config.Loop.Schedule(2*c.delay+c.drawDuration(10*c.jitter), func() { done(result) })
-				}
-			}
 			node.monitor.SetOperatorCount(40)
 			err = node.Start()
 		}

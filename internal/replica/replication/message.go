@@ -36,8 +36,6 @@ const (
 	kindRebuildResponse
 	kindFailureReport
 	kindBootClaim
-	kindCheckRequest
-	kindCheckResponse
 )
 
 // body is the content of a message between replicas.
@@ -82,10 +80,6 @@ func newBody(kind messageKind) body {
 		return &failureReport{}
 	case kindBootClaim:
 		return &bootClaim{}
-	case kindCheckRequest:
-		return &checkRequest{}
-	case kindCheckResponse:
-		return &checkResponse{}
 	default:
 		return nil
 	}

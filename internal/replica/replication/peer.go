@@ -60,8 +60,6 @@ type peer struct {
 	previousExclusion exclusion
 	unconfirmedBoot   nonce
 	distrustTime      time.Duration
-	// isPreviousExclusionExpired is set if exclusionLifetime separates boot from the last answer of the one before.
-	isPreviousExclusionExpired bool
 	// exclusionSendTimes holds, by ReplicaID-1, the time of the last probe to boot that excluded that replica, or zero.
 	exclusionSendTimes [ReplicaCount]time.Duration
 
@@ -238,7 +236,6 @@ func (n *Node) confirmBoot(p *peer, boot nonce) {
 	p.boot, p.challenge, p.incarnationsVersion = boot, n.drawNonce(), 0
 	p.phase, p.rejoinEntry, p.proposedTerm, p.failedCatchUpCount = phaseStopped, EntryID{}, 0, 0
 	p.previousExclusion = p.probes.exclusion
-	p.isPreviousExclusionExpired = n.getUptime() >= p.probes.answeredTime+exclusionLifetime
 	if p.isDistrusted() && boot != p.unconfirmedBoot {
 		p.previousExclusion = exclusion{}
 	}

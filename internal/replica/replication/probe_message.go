@@ -43,8 +43,6 @@ type exclusionReport struct {
 	id         uint64
 	boots      [ReplicaCount]nonce
 	exclusions [ReplicaCount]exclusion
-	// isExpired is set if one of exclusions has outlasted exclusionLifetime.
-	isExpired bool
 }
 
 func (*exclusionReport) getKind() messageKind { return kindExclusionReport }
@@ -55,5 +53,4 @@ func (m *exclusionReport) Transcode(c *wire.Codec) {
 		c.Fixed(m.boots[index][:])
 		m.exclusions[index].Transcode(c)
 	}
-	c.Bool(&m.isExpired)
 }

@@ -22,8 +22,8 @@ const (
 type readBarrier struct {
 	// sequence is the first ReadIndex request that is sent after the barrier was requested.
 	sequence uint64
-	// commit is the commit index to wait for and its leader's term, once the barrier is confirmed.
-	commit     EntryID
+	// index is the commit index to wait for, once the barrier is confirmed.
+	index      uint64
 	expiryTick uint64
 	done       func(error)
 }
@@ -32,7 +32,7 @@ type readBarrier struct {
 // that was requested before it was sent. A retransmission is therefore a new request.
 type readQueue struct {
 	barriers []readBarrier
-	// confirmedCount is the length of the prefix of barriers that has a commit.
+	// confirmedCount is the length of the prefix of barriers that has an index.
 	confirmedCount                  int
 	sentSequence, confirmedSequence uint64
 	sentTime                        time.Duration
@@ -122,16 +122,16 @@ func (n *Node) parseReadContext(context []byte) (sequence uint64, isOwnRequest b
 func (n *Node) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		if sequence, isOwnRequest := n.parseReadContext(state.RequestCtx); isOwnRequest {
-			n.reads.confirmBarriers(sequence, EntryID{Term: n.log.term, Index: state.Index})
+			n.reads.confirmBarriers(sequence, state.Index)
 		}
 	}
 }
 
-// confirmBarriers makes the barriers up to the request with sequence wait for commit.
-func (q *readQueue) confirmBarriers(sequence uint64, commit EntryID) {
+// confirmBarriers makes the barriers up to the request with sequence wait for commitIndex.
+func (q *readQueue) confirmBarriers(sequence, commitIndex uint64) {
 	q.confirmedSequence = max(q.confirmedSequence, sequence)
 	for ; q.confirmedCount < len(q.barriers) && q.barriers[q.confirmedCount].sequence <= sequence; q.confirmedCount++ {
-		q.barriers[q.confirmedCount].commit = commit
+		q.barriers[q.confirmedCount].index = commitIndex
 	}
 }
 
@@ -139,9 +139,7 @@ func (n *Node) completeReads() {
 	if n.isLogUnused() { // The read index can be that of an earlier log.
 		return
 	}
-	// The index alone could be that of an entry which the others have dropped in a rejoin without this replica.
-	for q := &n.reads; n.phase == phaseRunning && q.confirmedCount > 0 && q.barriers[0].commit.Index <= n.applied.Index &&
-		q.barriers[0].commit.Term <= n.applied.Term; {
+	for q := &n.reads; n.phase == phaseRunning && q.confirmedCount > 0 && q.barriers[0].index <= n.applied.Index; {
 		q.removeOldest().done(nil)
 	}
 }

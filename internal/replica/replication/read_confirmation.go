@@ -76,7 +76,7 @@ func (n *Node) handleReadMessage(from *peer, m *raftMessage) {
 	}
 	if sequence = min(peerConfirmedSequence, leader.readAnswer.sequence); sequence > n.reads.confirmedSequence {
 		n.reads.skipsReadIndex = true
-		n.reads.confirmBarriers(sequence, EntryID{Term: status.GetTerm(), Index: leader.readAnswer.commitIndex})
+		n.reads.confirmBarriers(sequence, leader.readAnswer.commitIndex)
 		n.completeReads()
 		n.advanceRaft() // Sends the request that has waited for this answer.
 	}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 )
 
@@ -21,10 +20,6 @@ type rejoinState struct {
 	// initializedCount is the result of the last poll that found too few initialized disks.
 	initializedCount int
 	refused          bool
-	// quorumTick is the time since which enough peers for a quorum have been reachable, or zero.
-	quorumTick uint64
-	// isContradicted is the result of the last pollCheck.
-	isContradicted bool
 }
 
 // poll collects the logs of all replicas for a cold rejoin. It starts after the boots of
@@ -32,11 +27,9 @@ type rejoinState struct {
 type poll struct {
 	id        uint64
 	responses [ReplicaCount]*pollResponse
-	// absent holds the unreachable peers, for which exclusionReports or check must substitute.
+	// absent holds the unreachable peers, for which exclusionReports must substitute.
 	absent           replicaSet
 	exclusionReports [ReplicaCount]*exclusionReport
-	// check is nil until the responses are complete.
-	check *pollCheck
 }
 
 // pollTally combines the responses to a poll.
@@ -143,18 +136,13 @@ func (n *Node) retryRejoin() {
 			absent |= 1 << p.id
 		}
 	}
-	if bits.OnesCount8(uint8(absent)) > ReplicaCount-QuorumSize {
-		n.rejoin.quorumTick = 0
-	} else if n.rejoin.quorumTick == 0 {
-		n.rejoin.quorumTick = n.tickCount
-	}
 	if n.phase == phaseRejoining && n.rejoin.recovery.RestartTerm != 0 && absent == 0 && !n.hasRunningQuorum() {
 		n.rejoin.poll = nil
 		n.startRebuild()
 		return
 	}
 	if runningCount := n.countRunningPeers(); n.phase != phaseRejoining || runningCount >= QuorumSize ||
-		absent != 0 && runningCount < minHolderCount && !n.mayRejoinByCheck() {
+		absent != 0 && runningCount < minHolderCount {
 		n.rejoin.poll = nil
 		return
 	}
@@ -164,10 +152,6 @@ func (n *Node) retryRejoin() {
 	}
 	if n.rejoin.poll == nil || n.rejoin.poll.absent != absent {
 		n.rejoin.poll = &poll{id: n.allocateRequestID(), absent: absent}
-	}
-	if n.rejoin.poll.check != nil {
-		n.continuePollCheck(n.rejoin.poll)
-		return
 	}
 	for _, p := range n.peers {
 		if n.rejoin.poll.responses[p.id-1] == nil && !absent.containsReplica(p.id) {
@@ -191,8 +175,7 @@ func (n *Node) handlePollRequest(from *peer, m *pollRequest) {
 // findPoll returns the open poll with id if it includes from, or nil.
 func (n *Node) findPoll(from *peer, id uint64) *poll {
 	current := n.rejoin.poll
-	if n.phase != phaseRejoining || current == nil || current.id != id || current.check != nil ||
-		current.absent.containsReplica(from.id) {
+	if n.phase != phaseRejoining || current == nil || current.id != id || current.absent.containsReplica(from.id) {
 		return nil
 	}
 	return current
@@ -215,71 +198,45 @@ func (n *Node) handlePollResponse(from *peer, m *pollResponse) {
 	}) {
 		return
 	}
-	next, tally := n.evaluatePoll(current, current.absent)
-	if current.absent != 0 {
-		next = n.evaluatePartialPoll(current)
+	next, tally := n.evaluatePoll(current)
+	if next == nil && current.absent != 0 {
+		// A peer that has returned may have no exclusion. This is the poll that would complete if it were still down.
+		for _, p := range n.peers {
+			if current.exclusionReports[p.id-1] == nil {
+				current.absent |= 1 << p.id
+			}
+		}
+		next, _ = n.evaluatePoll(current)
 	}
-	n.rejoin.initializedCount, n.rejoin.refused = tally.initializedCount, next == nil
-	switch {
-	case next == nil:
-		n.rejoin.poll = nil
-	case current.absent != 0 && n.config.CheckLog != nil:
-		n.startPollCheck(current, next)
-	default:
-		n.finishPoll(next)
+	n.rejoin.poll, n.rejoin.initializedCount, n.rejoin.refused = nil, tally.initializedCount, next == nil
+	if next == nil {
+		return
 	}
-}
-
-func (n *Node) finishPoll(next *catchUp) {
-	n.rejoin.poll = nil
 	n.config.Logger.Info("cold rejoin", "term", next.term, "last_term", next.target.Term, "last_index", next.target.Index)
 	n.startCatchUp(next)
 }
 
-// evaluatePartialPoll returns the catch-up that exclusions allow, or else the one that a pollCheck can allow, or nil.
-func (n *Node) evaluatePartialPoll(current *poll) *catchUp {
-	// A peer that has returned may have no exclusion. This is the poll that would complete if it were still down.
-	unreported := current.absent
-	for _, p := range n.peers {
-		if current.exclusionReports[p.id-1] == nil {
-			unreported |= 1 << p.id
-		}
-	}
-	for _, absent := range []replicaSet{current.absent, unreported} {
-		if next, tally := n.evaluatePoll(current, absent); next != nil && n.checkExclusions(current, absent, tally) {
-			return next
-		}
-	}
-	next, tally := n.evaluatePoll(current, current.absent)
-	if _, isAllowed := tally.decideTerm(QuorumSize); next == nil || !isAllowed || !n.mayRejoinByCheck() {
-		return nil
-	}
-	next.absent, next.term = 0, n.computeUnusedTerm(next.term)
-	return next
-}
-
-// evaluatePoll returns the catch-up to the best log of the complete poll current, or nil. It ignores the responses of
-// absent, and the caller must substitute for those.
-func (n *Node) evaluatePoll(current *poll, absent replicaSet) (next *catchUp, tally pollTally) {
+// evaluatePoll returns the catch-up that the complete poll current allows, or nil.
+func (n *Node) evaluatePoll(current *poll) (next *catchUp, tally pollTally) {
 	responses := current.responses
 	responses[n.config.ID-1] = n.describeLog(current.id)
 	isDiscounted := discountUnusedLogs(responses[:])
 	tally.addResponse(responses[n.config.ID-1])
 	var source *peer
 	for _, p := range n.peers {
-		if !absent.containsReplica(p.id) && tally.addResponse(responses[p.id-1]) {
+		if !current.absent.containsReplica(p.id) && tally.addResponse(responses[p.id-1]) {
 			source = p
 		}
 	}
 	term, isAllowed := tally.decideTerm(QuorumSize)
-	if absent != 0 {
-		// The others may be on a later, unused log, and lack what the absent replicas have committed.
-		isAllowed = !isDiscounted && !tally.last.isLogStart()
+	if current.absent != 0 {
+		// The holders may be on a later, unused log, and lack what the absent replicas have committed.
+		isAllowed = !isDiscounted && !tally.last.isLogStart() && n.checkExclusions(current, tally)
 	}
 	if !isAllowed {
 		return nil, tally
 	}
-	return &catchUp{cold: true, absent: absent, source: source, target: tally.last, term: term}, tally
+	return &catchUp{cold: true, absent: current.absent, source: source, target: tally.last, term: term}, tally
 }
 
 func newDivergenceError(applied EntryID) error {

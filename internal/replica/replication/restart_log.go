@@ -100,15 +100,32 @@ func (n *Node) followStalledRecovery() {
 		return
 	}
 	n.deferredRecovery = deferredRecovery{}
-	commands, isComplete, err := n.listUnappliedCommands()
+	hasApplied, err := n.hasAppliedAllCommands()
 	if err != nil {
 		n.stopOnError(fmt.Errorf("read the log: %w", err))
-	} else if isComplete && len(commands) == 0 && n.ValidateRecovery(deferred.Recovery) == nil {
+	} else if hasApplied && n.ValidateRecovery(deferred.Recovery) == nil {
 		n.config.Logger.Warn("a recovery lacks a third replica, so this one rebuilds", "restart_term", deferred.RestartTerm)
 		n.withdrawReplica()
 		n.rejoin = rejoinState{recovery: deferred.Recovery}
 		n.retryRejoin()
 	}
+}
+
+// hasAppliedAllCommands reports whether no command follows the state in the log. A remainder beyond maxBytes counts as
+// one.
+func (n *Node) hasAppliedAllCommands() (bool, error) {
+	const maxBytes = 1 << 20
+	if n.applied.Term == 0 || n.rebuild != nil || !n.log.containsEntryID(n.applied) {
+		return false, nil
+	}
+	entries, err := n.log.readEntries(n.applied.Index+1, n.log.lastIndex+1, maxBytes)
+	for offset, e := range entries {
+		id := EntryID{Term: e.term, Index: n.applied.Index + 1 + uint64(offset)}
+		if len(e.data) > 0 && e.data[0] == entryCommand && !n.skippedEntries[id] {
+			return false, err
+		}
+	}
+	return n.applied.Index+uint64(len(entries)) == n.log.lastIndex, err
 }
 
 // isUnsafeCandidacy reports whether m asks for a vote that Raft's comparison of the last entries could wrongly grant.

@@ -99,13 +99,9 @@ func (n *Node) describeRejoin() string {
 		return "waiting for the running replicas to elect a leader and commit this replica's rejoin"
 	}
 	if text := n.describeUnreachable(n.peers, "waiting for %s: "); text != "" {
-		if n.rejoin.isContradicted {
-			return text + "the witnesses store entries that the reachable replicas lack, so all five must compare their " +
-				"disks; start the missing replicas on their own disks, or follow docs/disaster-recovery.md"
-		}
-		return text + "at the first start, and after three or more replicas have stopped, all five must compare their " +
-			"disks, or else the witnesses must confirm three disks after 30 s; start the missing replicas, even with empty " +
-			"disks"
+		return text +
+			"at the first start, and after three or more replicas have stopped, all five must compare their disks; " +
+			"start the missing replicas, even with empty disks"
 	}
 	if n.rejoin.refused {
 		return fmt.Sprintf("waiting for %d disks that hold this cluster's history, but only %d of %d do; "+

@@ -259,9 +259,6 @@ func (s *simulation) runToCompletion() (result Result) {
 	}
 	switch s.ending {
 	case endingNone:
-		if !s.isSimple && s.drawBool(0.25) {
-			s.runReplicaOutage()
-		}
 	case endingDisaster:
 		if s.runDisaster(); isEarly {
 			s.runPoolChange()

@@ -3,7 +3,6 @@ package machine
 import (
 	"time"
 
-	"github.com/fuller-keyforge/keyforge/internal/replica/ledger"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
@@ -15,13 +14,6 @@ type LedgerWitnessed struct{ Size uint64 }
 
 // CheckpointRelayed reports a verified certified checkpoint of the local ledger that a peer has supplied.
 type CheckpointRelayed struct{ segment.Boundary }
-
-// LogCheckRequested asks whether View holds every acknowledged entry. View is valid until Done has run, which has
-// neither argument set if too few witnesses respond.
-type LogCheckRequested struct {
-	View *ledger.View
-	Done func(isConfirmed, isContradicted bool)
-}
 
 // WitnessCondition says what the state of the witnesses forbids. It is published at least every second, and
 // Host.GetWitnessCondition returns the latest one.

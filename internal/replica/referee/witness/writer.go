@@ -106,7 +106,6 @@ func Start(context *Context, stored Prefix) {
 	machine.HandleMessage(w, machine.RoleOperator, w.handleWitnessCheckpoint)
 	machine.HandleMessage(w, machine.RoleOperator, w.handleAnchorRequest)
 	startQueryServer(context)
-	startLogChecks(w)
 	w.publishCondition()
 	w.Schedule(tickInterval, w.handleTick)
 }
