@@ -13,7 +13,7 @@ Every handler computes in one of two slots per processor. It holds none while it
 | `CreateKey`, `ReshareKey` | A session | The leader's limiter | The key is certified |
 | `Sign` | A record and two rounds, or ECDSA | The limiter, and the scheme's jobs | The result or its timeout |
 | `CheckKey` | 31 proofs | 16 and 256 checks | The 21st and the last proof |
-| `AuthorizeExport`, `CloseKey`, `EnrollSpendingKey`, `CancelEnrollment`, `ReplaceSpendingKey`, `AcceptLoss`, a redraw | A record | 64 per replica, or 512 redraws | The commit, at most 2 s. Not the operators' copies, which they request |
+| `AuthorizeExport`, `CloseKey`, `EnrollSpendingKey`, `CancelEnrollment`, `ReplaceSpendingKey`, `AcceptLoss`, a redraw | A record | Per replica, [separately](bugs/thief-blocks-replacement-in-peer-slots.md): 64 objections, 512 redraws, one enrollment per tenant, and 64 others | The commit, at most 2 s. Not the operators' copies, which they request |
 | `AttestLink` | A signature by every operator | 16 new rounds per replica, and one round per tenant | The round's end or its first repetition |
 | Reads of keys with `prove_tenant`, or of vaults from before tenants' hashes | A signature per vault on each replica | 512 vaults per replica, shared with the records | The first answer, at most 2 s |
 | `GetStatus`, `GetSession`, and the leader's methods on a follower | The leader's handler | 128 per follower | The response, at most 250 ms |

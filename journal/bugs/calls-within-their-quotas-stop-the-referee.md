@@ -23,5 +23,5 @@ Three pools of slots, in which callers take turns, bound the handlers that compu
 ## Cost
 
 - A follower forwards at most 128 calls per round trip, but at least 512 a second. A replica commits at most 64 tenants' records at once, besides those of signatures.
-- A call waits behind its own caller's earlier calls of the same class. A thief with a tenant's certificate and 4,096 connections can so delay a replacement through a follower by about 9 s. That is computed, and not measured.
+- A call waits behind its own caller's earlier calls of the same class. A thief with a tenant's certificate and 4,096 connections can so delay a replacement through a follower by about 9 s. That was computed, and a tester [measured worse](thief-blocks-replacement-in-peer-slots.md), which is fixed.
 - Each wait of a handler takes one more mutex twice. We did not measure the peak rate of reads again.

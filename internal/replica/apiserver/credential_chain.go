@@ -124,45 +124,75 @@ func (s *server) checkNewLink(chain *protocol.CredentialChain, link *protocol.Ch
 	return nil
 }
 
+func parseLink(request *keyforgev1.ReplaceSpendingKeyRequest) (*protocol.ChainLink, error) {
+	signed, err := parseOptionalSignature(&keyforgev1.SpendingSignature{Key: request.GetSpendingKey(),
+		Value: request.GetSignature()}, "spending_key or signature")
+	if err != nil {
+		return nil, err
+	}
+	policy, err := apilink.ParseApprovalPolicy(request.GetApprovalPolicy())
+	if err != nil {
+		return nil, refusal.New(refusal.InvalidArgument, "approval_policy: %v", err)
+	}
+	return &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: signed.Key, Signature: signed.Value,
+		Policy: policy}, nil
+}
+
+// planExtension returns the tenant's chain in the local ledger, and the record that adds link to it.
+func (s *server) planExtension(
+	tenant string, link *protocol.ChainLink, bindingSignature []byte,
+) (*protocol.CredentialChain, *record.ExtendChain, error) {
+	enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
+	if err != nil {
+		return nil, nil, err
+	}
+	if enrollment.Chain == nil {
+		return nil, nil, refusal.New(refusal.Rejected, "tenant %s has no recovery key; call EnrollSpendingKey", tenant)
+	}
+	body := &record.ExtendChain{Chain: protocol.CredentialChain{Root: enrollment.Chain.Root, Latest: link}}
+	if len(bindingSignature) > 0 {
+		binding := &keyforgev1.SpendingSignature{Key: body.Chain.Root.RecoveryKey, Value: bindingSignature}
+		body.Binding, err = parseOptionalSignature(binding, "binding_signature")
+	}
+	return enrollment.Chain, body, err
+}
+
+// prioritizeReplacement precedes the wait for a forward slot. The leader reports any error.
+func (s *server) prioritizeReplacement(ctx context.Context, request *keyforgev1.ReplaceSpendingKeyRequest) {
+	tenant, tenantErr := s.getPossiblyRevokedTenant(ctx)
+	link, linkErr := parseLink(request)
+	if tenantErr != nil || linkErr != nil {
+		return
+	}
+	if _, body, err := s.planExtension(tenant, link, request.GetBindingSignature()); err == nil {
+		prioritizeObjection(ctx, s.Backend.GetView(), body)
+	}
+}
+
 // ReplaceSpendingKey implements keyforgev1.KeyforgeServiceHandler.
 func (s *server) ReplaceSpendingKey(
 	ctx context.Context, request *keyforgev1.ReplaceSpendingKeyRequest,
 ) (*keyforgev1.ReplaceSpendingKeyResponse, error) {
+	if leader, isKnown := s.Backend.GetLeader(); !isKnown || leader != s.ownIndex {
+		s.prioritizeReplacement(ctx, request)
+	}
 	return serveOnceOnLeader(ctx, s, request, func() (*keyforgev1.ReplaceSpendingKeyResponse, error) {
 		tenant, err := s.getPossiblyRevokedTenant(ctx)
 		if err != nil {
 			return nil, err
 		}
-		link, err := parseOptionalSignature(&keyforgev1.SpendingSignature{Key: request.GetSpendingKey(),
-			Value: request.GetSignature()}, "spending_key or signature")
+		link, err := parseLink(request)
 		if err != nil {
 			return nil, err
-		}
-		policy, err := apilink.ParseApprovalPolicy(request.GetApprovalPolicy())
-		if err != nil {
-			return nil, refusal.New(refusal.InvalidArgument, "approval_policy: %v", err)
 		}
 		if err := s.waitForRaftBarrier(ctx); err != nil {
 			return nil, err
 		}
-		enrollment, err := s.Backend.GetView().GetEnrollment(tenant)
+		chain, body, err := s.planExtension(tenant, link, request.GetBindingSignature())
 		if err != nil {
 			return nil, err
 		}
-		if enrollment.Chain == nil {
-			return nil, refusal.New(refusal.Rejected, "tenant %s has no recovery key; call EnrollSpendingKey", tenant)
-		}
-		body := &record.ExtendChain{Chain: protocol.CredentialChain{
-			Root: enrollment.Chain.Root,
-			Latest: &protocol.ChainLink{Sequence: request.GetSequence(), SpendingKey: link.Key, Signature: link.Value,
-				Policy: policy}}}
-		if value := request.GetBindingSignature(); len(value) > 0 {
-			binding := &keyforgev1.SpendingSignature{Key: body.Chain.Root.RecoveryKey, Value: value}
-			if body.Binding, err = parseOptionalSignature(binding, "binding_signature"); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.checkNewLink(enrollment.Chain, body.Chain.Latest, body.Binding != nil); err != nil {
+		if err := s.checkNewLink(chain, link, body.Binding != nil); err != nil {
 			return nil, err
 		}
 		response := new(keyforgev1.ReplaceSpendingKeyResponse)

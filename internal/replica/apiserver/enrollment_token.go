@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -43,19 +44,23 @@ func (t *enrollmentToken) startRetryPeriod() {
 
 func (t *enrollmentToken) isValid() bool { return t.leadership != nil && t.leadership.Err() == nil }
 
-func (t *enrollmentToken) releaseLock() { <-t.semaphore }
-
-func (s *server) lockEnrollmentToken(ctx context.Context, tenant string) (_ *enrollmentToken, err error) {
+// useEnrollmentToken calls use with the lock of the tenant's token, and without a processor slot. A holder that waited
+// for a slot would multiply that wait by the number of calls in front of a cancellation.
+func (s *server) useEnrollmentToken(
+	ctx context.Context, tenant string, use func(context.Context, *enrollmentToken),
+) (err error) {
 	stored, _ := s.enrollmentTokens.LoadOrStore(tenant, &enrollmentToken{semaphore: make(chan struct{}, 1)})
 	token, _ := stored.(*enrollmentToken)
 	RunBlocking(ctx, func() {
 		select {
 		case token.semaphore <- struct{}{}:
+			defer func() { <-token.semaphore }()
+			use(context.WithValue(ctx, processorSlotKey{}, nil), token)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	})
-	return token, err
+	return err
 }
 
 // issueEnrollmentToken returns the leader's token for the caller's tenant.
@@ -67,65 +72,65 @@ func (s *server) issueEnrollmentToken(
 		if err != nil {
 			return nil, err
 		}
-		token, err := s.lockEnrollmentToken(ctx, tenant)
-		if err != nil {
-			return nil, err
-		}
-		defer token.releaseLock()
-		if !token.isValid() {
-			token.value, token.leadership = rand.Text(), s.Backend.WatchLeader()
-		}
-		return &keyforgev1.GetSpendingKeyResponse{EnrollmentToken: token.value}, nil
+		response := new(keyforgev1.GetSpendingKeyResponse)
+		return response, s.useEnrollmentToken(ctx, tenant, func(_ context.Context, token *enrollmentToken) {
+			if !token.isValid() {
+				token.value, token.leadership = rand.Text(), s.Backend.WatchLeader()
+			}
+			response.EnrollmentToken = token.value
+		})
 	}, serviceClient.GetSpendingKey)
 }
 
 // invalidateEnrollmentToken returns once no enrollment with an earlier token of the tenant can be committed.
 func (s *server) invalidateEnrollmentToken(ctx context.Context, cancellation *record.CancelEnrollment) error {
-	tenant := cancellation.ID.Tenant
-	token, err := s.lockEnrollmentToken(ctx, tenant)
-	if err != nil {
+	var value string
+	var delay time.Duration
+	err := s.useEnrollmentToken(ctx, cancellation.ID.Tenant, func(_ context.Context, token *enrollmentToken) {
+		if token.isValid() {
+			value, delay = token.value, time.Until(token.retryDeadline)
+		}
+		if delay <= 0 {
+			token.leadership = nil
+		}
+	})
+	if err != nil || delay <= 0 {
 		return err
 	}
-	value := token.value
-	if delay := time.Until(token.retryDeadline); delay > 0 && token.isValid() {
-		token.releaseLock()
-		// A pending enrollment is discarded even if the caller does not wait. The caller's own submission reports errors.
-		_, _ = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, cancellation)
-		if RunBlocking(ctx, func() { eventloop.SleepUnlessDone(ctx, delay) }); ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if token, err = s.lockEnrollmentToken(ctx, tenant); err != nil {
-			return err
-		}
+	// A pending enrollment is discarded even if the caller does not wait. The caller's own submission reports errors.
+	_, _ = s.Backend.SubmitTenantRecord(ctx, signature.PublicKey{}, cancellation)
+	if RunBlocking(ctx, func() { eventloop.SleepUnlessDone(ctx, delay) }); ctx.Err() != nil {
+		return ctx.Err()
 	}
-	defer token.releaseLock()
-	if token.value == value { // Otherwise value is void already, and its successor was issued during this call.
-		token.leadership = nil
-	}
-	return nil
+	return s.useEnrollmentToken(ctx, cancellation.ID.Tenant, func(_ context.Context, token *enrollmentToken) {
+		if token.value == value { // Otherwise value is void already, and its successor was issued during this call.
+			token.leadership = nil
+		}
+	})
 }
 
 // commitEnrollment commits body, unless tokenValue is invalid.
-func (s *server) commitEnrollment(ctx context.Context, body *record.Enroll, tokenValue string) (uint64, error) {
+func (s *server) commitEnrollment(
+	ctx context.Context, body *record.Enroll, tokenValue string,
+) (index uint64, err error) {
 	if tokenValue == "" {
 		return 0, refusal.New(refusal.InvalidArgument, "enrollment_token is required; request it from GetSpendingKey "+
 			"with only_enrollment_token, or upgrade the SDK")
 	}
-	token, err := s.lockEnrollmentToken(ctx, body.ID.Tenant)
-	if err != nil {
-		return 0, err
-	}
-	defer token.releaseLock()
-	if !token.isValid() || tokenValue != token.value {
-		command := &state.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
-		if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
-			token.startRetryPeriod()
+	lockErr := s.useEnrollmentToken(ctx, body.ID.Tenant, func(ctx context.Context, token *enrollmentToken) {
+		if !token.isValid() || tokenValue != token.value {
+			command := &state.Command{Record: record.Record{Time: record.NewTimestamp(time.Now()), Body: body}}
+			if !body.IsDelayed && s.Backend.GetView().CheckCommand(command) == nil {
+				token.startRetryPeriod()
+			}
+			err = refusal.New(refusal.Rejected,
+				"a cancellation or a change of the leader has voided enrollment_token; repeat the enrollment")
+			return
 		}
-		return 0, refusal.New(refusal.Rejected,
-			"a cancellation or a change of the leader has voided enrollment_token; repeat the enrollment")
-	}
-	// A proposal can be committed after its caller has disconnected.
-	detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionWaitTimeout)
-	defer cancel()
-	return s.Backend.SubmitTenantRecord(detached, getCaller(ctx).key, body)
+		// A proposal can be committed after its caller has disconnected.
+		detached, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionWaitTimeout)
+		defer cancel()
+		index, err = s.Backend.SubmitTenantRecord(detached, getCaller(ctx).key, body)
+	})
+	return index, cmp.Or(lockErr, err)
 }

@@ -135,6 +135,7 @@ type callMemory struct {
 	requestSize, partSize int
 	// limitError is the refusal by the caller's limits, if the call runs in its connection's reserved slot.
 	limitError error
+	kind       callKind
 }
 
 type callMemoryContextKey struct{}

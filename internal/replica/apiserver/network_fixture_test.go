@@ -54,6 +54,8 @@ type virtualService struct {
 	queueDelay atomic.Int64
 	// enrollmentCommitDelay is the time between the proposal of a record.Enroll and its commit.
 	enrollmentCommitDelay atomic.Int64
+	// tenantRecordDelay precedes the decision on each record of SubmitTenantRecord.
+	tenantRecordDelay atomic.Int64
 	// beforeTenantRecord, if set, runs before the ledger applies a record of SubmitTenantRecord.
 	beforeTenantRecord atomic.Pointer[func()]
 	// omitsBindings makes the leader remove record.ExtendChain.Binding.

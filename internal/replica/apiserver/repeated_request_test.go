@@ -11,6 +11,7 @@ import (
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
+	"github.com/fuller-keyforge/keyforge/internal/replica/apiserver"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/state"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
@@ -36,6 +37,9 @@ func (r *virtualReplica) SubmitTenantRecord(
 	}
 	if link, isLink := body.(*record.ExtendChain); isLink && r.cluster.omitsBindings.Load() {
 		link.Binding = nil
+	}
+	if delay := time.Duration(r.cluster.tenantRecordDelay.Load()); delay > 0 {
+		apiserver.RunBlocking(ctx, func() { time.Sleep(delay) })
 	}
 	if _, isEnroll := body.(*record.Enroll); isEnroll {
 		time.Sleep(time.Duration(r.cluster.enrollmentCommitDelay.Load()))

@@ -124,7 +124,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	}
 	s.renderedKeys, _ = lru.New[uint64, *keyforgev1.Key](renderedKeyCount) // Fails only for a size below 1.
 	s.workBounds = newWorkBounds()
-	s.Backend = boundedBackend{options.Backend, s.peerSlots}
+	s.Backend = boundedBackend{options.Backend, s.workBounds}
 	s.refusals = newRefusalLog(options.Logger, options.Metrics)
 	s.connections, s.memory = newConnectionTable(s.refusals), newMemoryBudget(s.refusals, options.HostMemory)
 	s.connections.callers = &callerHandshakes{getView: s.Backend.GetView}
@@ -242,6 +242,9 @@ func (s *server) requireCaller(next http.Handler) http.Handler {
 			return
 		}
 		defer release()
+		if acceptsReservedSlot(request.URL.Path) {
+			call.kind.procedure = request.URL.Path
+		}
 		startBatching(request)
 		ctx := context.WithValue(request.Context(), callMemoryContextKey{}, call)
 		writer := &deadlineWriter{ResponseWriter: response, timeout: writeTimeout}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// slotPool bounds one kind of work over all callers. Each quotaKey gets its slots in turn. See journal/work-bounds.md.
+// slotPool bounds one kind of work over all callers. Each queueKey gets its slots in turn. See journal/work-bounds.md.
 type slotPool struct {
 	slotCount int
 	// maxDuration is the time after which a holder's slots go to waiting calls, although its work continues. So work that
@@ -20,20 +20,39 @@ type slotPool struct {
 	usedCount int
 	// roundRobin lists the *slotQueue of each key in queues. The front is served next.
 	roundRobin     list.List
-	queues         map[quotaKey]*slotQueue
+	queues         map[queueKey]*slotQueue
 	isTimerPending bool
+}
+
+// queueKey identifies the calls that wait in order of arrival.
+type queueKey struct {
+	quotaKey
+	callKind
+}
+
+// callKind separates the calls that stop a thief from the other calls of their account, which the thief shares.
+type callKind struct {
+	// procedure is empty unless acceptsReservedSlot holds.
+	procedure string
+	// isVerified is set once the local ledger has accepted the call's objection.
+	isVerified bool
+}
+
+func getQueueKey(ctx context.Context) queueKey {
+	call := getCallMemory(ctx)
+	return queueKey{call.key, call.kind}
 }
 
 // slotQueue holds the *slotCall of one key's waiting calls. Those that continue after a wait precede new ones.
 type slotQueue struct {
-	key             quotaKey
+	key             queueKey
 	continuing, new list.List
 }
 
 // slotCall is one call's use of a slotPool, whose mutex guards it.
 type slotCall struct {
 	pool *slotPool
-	key  quotaKey
+	key  queueKey
 	// weight is its number of slots. It gets them while any slot is free.
 	weight int
 	// granted is closed when the waiting call gets its slots.
@@ -45,12 +64,12 @@ type slotCall struct {
 }
 
 func newSlotPool(slotCount int, maxDuration time.Duration) *slotPool {
-	return &slotPool{slotCount: slotCount, maxDuration: maxDuration, queues: make(map[quotaKey]*slotQueue)}
+	return &slotPool{slotCount: slotCount, maxDuration: maxDuration, queues: make(map[queueKey]*slotQueue)}
 }
 
 // acquireSlots returns once the call of ctx has its slots, or ctx has ended. Both need a call of releaseSlots.
 func (p *slotPool) acquireSlots(ctx context.Context, weight int) *slotCall {
-	call := &slotCall{pool: p, key: getCallMemory(ctx).key, weight: weight}
+	call := &slotCall{pool: p, key: getQueueKey(ctx), weight: weight}
 	if granted := call.requestSlots(false); granted != nil {
 		select {
 		case <-granted:

@@ -22,8 +22,12 @@ const (
 
 	// A peer slot stands for about one signature on each replica.
 	peerSlotCount, maxPeerSlotDuration = 512, 2 * time.Second
-	// recordWeight is that of a commit. redrawWeight is lower, because that call mostly waits for the leader's limiter.
-	recordWeight, redrawWeight = 8, 1
+	// recordWeight is that of a commit.
+	recordWeight = 8
+	// A redraw keeps its slot while it waits for the leader's limiter, so no other work shares its pool.
+	redrawSlotCount = 512
+	// objectionSlotCount bounds the records for which isObjection holds.
+	objectionSlotCount = 64
 )
 
 // workBounds holds the bounds over all callers, which the quotas of one caller do not give.
@@ -31,13 +35,16 @@ type workBounds struct {
 	// processorSlots bounds the handlers that compute. Go serves goroutines and the event loop's mutex in order of
 	// arrival, so thousands of them would delay Raft until the replica has no leader.
 	processorSlots *slotPool
-	// forwardSlots bounds the calls to the leader, and peerSlots those of boundedBackend.
-	forwardSlots, peerSlots *slotPool
+	// forwardSlots bounds the calls to the leader.
+	forwardSlots *slotPool
+	// These bound the calls of boundedBackend.
+	peerSlots, redrawSlots, objectionSlots *slotPool
 }
 
 func newWorkBounds() workBounds {
 	return workBounds{newSlotPool(slotsPerProcessor*runtime.GOMAXPROCS(0), maxSlotDuration),
-		newSlotPool(forwardSlotCount, maxSlotDuration), newSlotPool(peerSlotCount, maxPeerSlotDuration)}
+		newSlotPool(forwardSlotCount, maxSlotDuration), newSlotPool(peerSlotCount, maxPeerSlotDuration),
+		newSlotPool(redrawSlotCount, maxPeerSlotDuration), newSlotPool(objectionSlotCount, maxPeerSlotDuration)}
 }
 
 // processorSlotKey is the context key of a handler's *slotCall.
@@ -109,12 +116,12 @@ func (s slotStream) Send(message any) (err error) {
 // boundedBackend bounds the calls that make other nodes work, and that no limiter of the referee admits.
 type boundedBackend struct {
 	Backend
-	pool *slotPool
+	workBounds
 }
 
-func (b boundedBackend) runWithSlots(ctx context.Context, weight int, work func() error) error {
+func runWithSlots(ctx context.Context, pool *slotPool, weight int, work func() error) error {
 	var call *slotCall
-	if RunBlocking(ctx, func() { call = b.pool.acquireSlots(ctx, weight) }); ctx.Err() != nil {
+	if RunBlocking(ctx, func() { call = pool.acquireSlots(ctx, weight) }); ctx.Err() != nil {
 		call.releaseSlots()
 		return ctx.Err()
 	}
@@ -130,7 +137,16 @@ func (b boundedBackend) runWithSlots(ctx context.Context, weight int, work func(
 func (b boundedBackend) SubmitTenantRecord(
 	ctx context.Context, callerKey signature.PublicKey, body record.Body,
 ) (index uint64, err error) {
-	err = b.runWithSlots(ctx, recordWeight, func() error {
+	if _, isEnrollment := body.(*record.Enroll); isEnrollment {
+		// The caller holds the lock of its enrollmentToken, which admits one per tenant. Cancellations wait for that lock.
+		return b.Backend.SubmitTenantRecord(ctx, callerKey, body)
+	}
+	pool, weight := b.peerSlots, recordWeight
+	if isObjection(body) {
+		prioritizeObjection(ctx, b.GetView(), body)
+		pool, weight = b.objectionSlots, 1
+	}
+	err = runWithSlots(ctx, pool, weight, func() error {
 		index, err = b.Backend.SubmitTenantRecord(ctx, callerKey, body)
 		return err
 	})
@@ -138,13 +154,13 @@ func (b boundedBackend) SubmitTenantRecord(
 }
 
 func (b boundedBackend) RedrawKey(ctx context.Context, request *record.RequestRedraw) error {
-	return b.runWithSlots(ctx, redrawWeight, func() error { return b.Backend.RedrawKey(ctx, request) })
+	return runWithSlots(ctx, b.redrawSlots, 1, func() error { return b.Backend.RedrawKey(ctx, request) })
 }
 
 func (b boundedBackend) ApproveOwners(
 	ctx context.Context, tenantKey signature.PublicKey, vaultIDs []string,
 ) (approvals [][]protocol.Approval, err error) {
-	err = b.runWithSlots(ctx, len(vaultIDs), func() error {
+	err = runWithSlots(ctx, b.peerSlots, len(vaultIDs), func() error {
 		approvals, err = b.Backend.ApproveOwners(ctx, tenantKey, vaultIDs)
 		return err
 	})
