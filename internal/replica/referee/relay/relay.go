@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fuller-keyforge/keyforge/internal/crypto/signature"
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/machine"
 	"github.com/fuller-keyforge/keyforge/internal/replica/scheduler"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
@@ -30,6 +31,8 @@ type client struct {
 	// unapplied holds the responses whose LedgerSize the local ledger has not reached.
 	unapplied  []*message.KeyResponse
 	isChecking bool
+	// leader is the recipient of all pending requests. GetLeader has changed already when LeadershipChanged ends them.
+	leader signature.PublicKey
 }
 
 // StartClient starts the machine of every replica.
@@ -39,7 +42,7 @@ func StartClient(c *Context) {
 	machine.HandleEvent(c, r.relayRequest)
 	machine.HandleEvent(c, r.cancelRequest)
 	machine.HandleEvent(c, func(machine.Committed) { r.finishAppliedRequests() })
-	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.failRequests(refusal.ErrNotLeader) })
+	machine.HandleEvent(c, func(machine.LeadershipChanged) { r.withdrawRequests(refusal.ErrNotLeader) })
 	machine.HandleEvent(c, func(event machine.Connected) { r.handleLinkChange(event.Peer) })
 	machine.HandleEvent(c, func(event machine.Disconnected) { r.handleLinkChange(event.Peer) })
 	machine.HandleMessage(c, machine.RoleReplica, r.handleResponse)
@@ -50,7 +53,8 @@ func StartClient(c *Context) {
 func (r *client) relayRequest(request KeyRequested) {
 	var random [8]byte
 	err := refusal.ErrNotLeader
-	if _, hasLeader := r.GetLeader(); hasLeader {
+	if leader, hasLeader := r.GetLeader(); hasLeader {
+		r.leader = r.Genesis.Referees[leader].Key
 		err = r.ReadRandom(random[:])
 	}
 	if err != nil {
@@ -64,7 +68,7 @@ func (r *client) relayRequest(request KeyRequested) {
 	vrfKey := r.GetVRFKey(r.GetView().GetSize())
 	r.Offload(func() { open.ProveDraw(r.Genesis.ClusterID, vrfKey) }, func() {
 		if r.pending[id] != nil {
-			r.sendToLeader(&message.KeyRequest{
+			r.Send(r.leader, &message.KeyRequest{
 				ID: id, TenantKey: request.TenantKey, Tenant: request.Owner.Tenant, VaultID: request.Owner.VaultID,
 				Generation: open.Generation, KeyType: request.KeyType, IsBulk: request.Priority == scheduler.PriorityBulk,
 				DrawProof: open.DrawProof,
@@ -76,7 +80,7 @@ func (r *client) relayRequest(request KeyRequested) {
 func (r *client) cancelRequest(event machine.KeyCanceled) {
 	if id, found := r.idByRequest[event.KeyRequest]; found {
 		r.removeRequest(id)
-		r.sendToLeader(&message.KeyCancellation{ID: id})
+		r.Send(r.leader, &message.KeyCancellation{ID: id})
 	}
 }
 
@@ -86,12 +90,6 @@ func (r *client) removeRequest(id uint64) *machine.KeyRequest {
 	delete(r.pending, id)
 	delete(r.idByRequest, request)
 	return request
-}
-
-func (r *client) sendToLeader(m message.Message) {
-	if leader, isKnown := r.GetLeader(); isKnown {
-		r.Send(r.Genesis.Referees[leader].Key, m)
-	}
 }
 
 // handleLinkChange ends the requests whose messages the change may have lost. Both ends of a link observe it.
@@ -116,7 +114,7 @@ func (r *client) scheduleCheck() {
 		r.RequestReadBarrier(func(err error) {
 			r.isChecking = false
 			if err != nil {
-				r.failRequests(err)
+				r.withdrawRequests(err)
 			}
 			r.scheduleCheck()
 		})
@@ -166,6 +164,14 @@ func (r *client) finishRequest(id uint64, err error) {
 	if request := r.removeRequest(id); request != nil {
 		r.Respond(request.Done, err)
 	}
+}
+
+// withdrawRequests is failRequests for a link that may stay open, on which the leader would keep the requests.
+func (r *client) withdrawRequests(err error) {
+	for _, id := range slices.Sorted(maps.Keys(r.pending)) {
+		r.Send(r.leader, &message.KeyCancellation{ID: id})
+	}
+	r.failRequests(err)
 }
 
 func (r *client) failRequests(err error) {
