@@ -28,4 +28,4 @@ None.
 
 ## What failed
 
-Nothing. One related case was only read: if the recovered ledger removes an operator that has no epoch in it, the final erasure waits for no backup. No key of that ledger needs the secret, but an unrecorded backup of the lost branch can. The check still reports that case, and no seed has shown it.
+Nothing. One related case was only read: if the recovered ledger removes an operator that has no epoch in it, the final erasure waits for no backup. No key of that ledger needs the secret, but an unrecorded backup of the lost branch can. A later seed [showed that case](final-erasure-without-an-epoch-needs-no-backup.md).

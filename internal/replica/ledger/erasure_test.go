@@ -161,3 +161,23 @@ func TestFinalErasureNeedsVersion5AndEveryEpochErased(t *testing.T) {
 	removeOperator(1)
 	f.CommitBody(newFinalErasure(1))
 }
+
+// The branch that the last resort has lost may have registered an epoch, and issued keys with it.
+func TestFinalErasureWithoutAnEpochNeedsABackupOfTheRecovery(t *testing.T) {
+	for _, hasRecovery := range []bool{false, true} {
+		cluster := ledgertest.NewCluster(5, 4, 3)
+		cluster.Genesis.ProtocolVersion = protocol.Version7
+		f := fixture{ledgertest.NewFixture(cluster, kvtest.NewMemory())}
+		admit := &record.Admit{Admission: ledgertest.NewAdmission(f.Genesis, "new", "new")}
+		f.CommitBody(admit.ProveTicket(f.Genesis.ClusterID, f.VRFKey))
+		f.CommitBody(ledgertest.NewBackup(f.GetView()))
+		f.CommitAction(&record.Retire{Operator: "new", Immediate: true})
+		final := &record.EraseEpoch{SigningKey: admit.Admission.SigningKey, Epoch: record.FinalEpoch}
+		if hasRecovery {
+			f.CommitAction(ledgertest.NewRecovery(f.GetView(), 5, true))
+			f.requireRejection(t, final, state.ErrEpochInUse)
+			f.CommitBody(ledgertest.NewBackup(f.GetView()))
+		}
+		f.CommitBody(final)
+	}
+}

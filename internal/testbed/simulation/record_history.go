@@ -236,7 +236,8 @@ func (s *simulation) markAbandonedEpochs(view *ledger.View, erasure *record.Eras
 }
 
 // isEpochSkipped reports whether recorded is a prefix of view that lacks id, and after which no branch can register it.
-// That prefix registers a later epoch, or retires the last epoch of an operator that has been removed.
+// That prefix registers a later epoch, or retires the last epoch of an operator that has been removed. For one that has
+// no epoch in view, it suffices that the prefix has the latest recovery, which no lost branch extends.
 func isEpochSkipped(view *ledger.View, recorded *backup, id operatorEpoch) bool {
 	operator := view.Registry.FindOperatorByKey(id.operator)
 	if recorded == nil || !hasPrefix(view, recorded.size, recorded.root) {
@@ -256,6 +257,19 @@ func isEpochSkipped(view *ledger.View, recorded *backup, id operatorEpoch) bool 
 			if body.Operator == operator.ID && body.Epoch == lastEpoch {
 				return operator.IsRemoved()
 			}
+		}
+	}
+	recoveryIndex := view.GetLatestRecovery().Index
+	return lastEpoch == 0 && operator.IsRemoved() && recoveryIndex > 0 && recorded.size > recoveryIndex &&
+		!hasRegistration(view, operator.ID, recorded.size)
+}
+
+// hasRegistration reports whether an entry of view from startIndex registers an epoch of operator.
+func hasRegistration(view *ledger.View, operator protocol.OperatorID, startIndex uint64) bool {
+	for index := startIndex; index < view.Size; index++ {
+		body, isRegistration := protocoltest.Require(view.GetRecord(index)).Body.(*record.RegisterEpoch)
+		if isRegistration && body.Operator == operator {
+			return true
 		}
 	}
 	return false

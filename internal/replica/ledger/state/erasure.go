@@ -50,7 +50,8 @@ type EpochState struct {
 	EraseIndex uint64
 	// NextErasedEpoch is the Epoch of the next EraseEpoch, or 0 if none is due. It can be record.FinalEpoch.
 	NextErasedEpoch uint32
-	// NeedsBackup is set until a recorded backup contains the retirement of that epoch.
+	// NeedsBackup is set until a recorded backup contains the retirement of that epoch or, if the operator has never had
+	// one, the latest recovery.
 	NeedsBackup bool
 	// UnconfirmedKeyCount counts the keys that left that epoch, and whose new generation lacks t confirmations.
 	UnconfirmedKeyCount uint64
@@ -93,6 +94,10 @@ func (v *View) ListEpochStatesAt(backupSize uint64, operators []*Operator) ([]Ep
 			if v.Rules.ErasesFinalEpoch && operator.IsRemoved() && len(operator.Epochs) == 0 &&
 				progress.erasedEpoch != record.FinalEpoch {
 				state.NextErasedEpoch = record.FinalEpoch
+				// A lost branch may have registered an epoch, and is restorable until then.
+				recoveryIndex := v.GetLatestRecovery().Index
+				state.NeedsBackup = v.Rules.BacksUpLostEpochs && progress.erasedEpoch == 0 && recoveryIndex > 0 &&
+					backupSize <= recoveryIndex
 			}
 			continue
 		}

@@ -140,6 +140,8 @@ type Rules struct {
 	FillsWitnessSets bool
 	// SkipsOfflineReplacements prefers online operators for the vacancies of a committee with fewer than t online members.
 	SkipsOfflineReplacements bool
+	// BacksUpLostEpochs delays the final erasure of an operator without any epoch until a backup has the latest recovery.
+	BacksUpLostEpochs bool
 }
 
 // rulesByVersion is the only mapping from protocol versions to ledger rules.
@@ -216,6 +218,7 @@ var rulesByVersion = func() (rules [protocol.LatestVersion + 1]Rules) {
 			FillsWitnessSets: since(protocol.Version7),
 
 			SkipsOfflineReplacements: since(protocol.Version7),
+			BacksUpLostEpochs:        since(protocol.Version7),
 			BindsLinksToPredecessor:  since(protocol.Version7),
 		}
 	}

@@ -88,6 +88,7 @@ func (a *announcer) announceChanges() {
 }
 
 func (a *announcer) broadcastChanges() {
+	a.Publish(machine.AuthorityAnnounced{})
 	for _, party := range slices.Concat(a.Genesis.Referees, a.Genesis.Coordinators) {
 		a.sendChanges(party.Key)
 	}

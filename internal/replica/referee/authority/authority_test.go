@@ -189,6 +189,26 @@ func TestOperatorLearnsAChangeWhoseAnnouncementsWereDropped(t *testing.T) {
 	})
 }
 
+func TestWorkerLearnsAChangeWhoseAnnouncementsWereDropped(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	worker, droppedCount := c.AddWorker(0, "worker"), 0
+	c.Loop.Advance(3 * time.Second)
+	c.Intercept = func(m *refereetest.Message) {
+		if m.IsDropped = m.To == worker && refereetest.HasType[*message.AuthorityChanges](m); m.IsDropped {
+			droppedCount++
+		}
+	}
+	c.RequireSuccess(c.SubmitAction(ledgertest.NewAdministratorChange(c.Genesis.GetAuthority(), "dana")))
+	c.Loop.Advance(10 * time.Second)
+	if number := c.Authorities["worker"].GetAuthority().Number; droppedCount == 0 || number != 0 {
+		t.Fatalf("the worker knows change %d after %d dropped messages, expected none after some", number, droppedCount)
+	}
+	c.Intercept = nil
+	c.WaitUntil("the worker knows the change", 10*time.Second, func() bool {
+		return c.Authorities["worker"].GetAuthority().Number == 1
+	})
+}
+
 func TestOperatorsThatCopyAChangeFollowItWithoutItsAnnouncement(t *testing.T) {
 	c := refereetest.StartCluster(t, refereetest.Options{})
 	c.Intercept = func(m *refereetest.Message) { m.IsDropped = refereetest.HasType[*message.AuthorityChanges](m) }

@@ -77,7 +77,6 @@ type roster struct {
 	operatorList message.WorkerList
 	directory    *message.Directory
 	registry     *state.Registry
-	authority    *protocol.Authority
 }
 
 type separateWorker struct {
@@ -98,6 +97,7 @@ func startRoster(c *Context, config RosterConfig, sessions *openSessions) *roste
 	r.operatorList.Replica = uint8(c.ReplicaIndex)
 	machine.HandleEvent(c, r.configureWorkers)
 	machine.HandleEvent(c, r.handleLinkChange)
+	machine.HandleEvent(c, r.announceAuthority)
 	machine.HandleEvent(c, r.addProblems)
 	machine.HandleEvent(c, r.recordDraftDelay)
 	machine.HandleMessage(c, machine.RoleReplica, r.handleList)
@@ -307,7 +307,6 @@ func (r *roster) handleTick() {
 	const ticksPerRefresh = int(delegation.RefreshInterval / tickInterval)
 	r.publishLists(r.tickCount%ticksPerRefresh == 0)
 	r.Table.RemoveExpired(r.Now())
-	r.updateAuthority()
 	if len(r.operatorList.Workers) > 0 {
 		r.sendOperatorList(r.tickCount%ticksPerRefresh, ticksPerRefresh)
 	}
@@ -327,13 +326,10 @@ func (r *roster) sendAuthority(worker signature.PublicKey) {
 	}
 }
 
-func (r *roster) updateAuthority() {
-	if authority := r.Authority.GetAuthority(); authority != r.authority {
-		r.authority = authority
-		for replica := range protocol.RefereeCount {
-			for _, worker := range r.Table.GetList(replica).Workers {
-				r.sendAuthority(worker.Key)
-			}
+func (r *roster) announceAuthority(machine.AuthorityAnnounced) {
+	for replica := range protocol.RefereeCount {
+		for _, worker := range r.Table.GetList(replica).Workers {
+			r.sendAuthority(worker.Key)
 		}
 	}
 }

@@ -43,6 +43,9 @@ type Tick struct{}
 // AnnouncementDue occurs on the leader every message.AnnouncementInterval.
 type AnnouncementDue struct{}
 
+// AuthorityAnnounced reports that this replica sends its authority changes to its peers, or repeats them.
+type AuthorityAnnounced struct{}
+
 // MaintenanceDue asks the leader's machines for one step of their background work.
 type MaintenanceDue struct{}
 
