@@ -153,7 +153,8 @@ type KeyforgeServiceClient interface {
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
-	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
+	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record, unless it
+	// has new approvals.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
@@ -764,7 +765,8 @@ type KeyforgeServiceHandler interface {
 	// Starts or cancels the delay after which a key is neither repaired nor signs. A retry of a request that is in
 	// effect returns ledger index 0. Any other request with a recorded sequence is refused.
 	CloseKey(context.Context, *CloseKeyRequest) (*CloseKeyResponse, error)
-	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record.
+	// Logs an authorization and has the key's holders sign. A repeated request ID adds no record, unless it
+	// has new approvals.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Lets the key's holders export their shares until the authorization expires.
 	AuthorizeExport(context.Context, *AuthorizeExportRequest) (*AuthorizeExportResponse, error)
