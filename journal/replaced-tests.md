@@ -894,9 +894,9 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 | test | change |
 |---|---|
 | `TestFourReplicasServeAfterAllFiveHaveStopped` | The expected failure again, unchanged, because [its fix was undone](rejoin-without-all-replicas.md#why-it-was-undone). The tests of that fix, and its outage in the simulation, are deleted |
-| `TestPartitionOfReplacementDoesNotAdmitOldMachine`, `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` | They expected that the old machine is never admitted, which [no rule can ensure](machine-generations.md#what-no-rule-can-prevent). With the same steps, `TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition` and `TestReplacementReturnsAfterTwoPeersHaveAdmittedOldMachine` require a new boot of the replacement, and the second that it displaces the old machine |
+| `TestPartitionOfReplacementDoesNotAdmitOldMachine`, `TestTwoPeersDoNotAdmitOldMachineWithoutRelay` | They expected that the old machine is never admitted, which [no rule can ensure](machine-generations.md#what-no-rule-can-prevent). With the same steps, `TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition` and `TestReplacementReturnsAfterTwoPeersHaveAdmittedOldMachine` require a new boot of the replacement, and that it displaces the old machine. Beside two old disks, it must then keep every acknowledged command for the recovery |
 | `TestOnePeerAtATimeDoesNotAdmitRestartedOldMachine` | Its last step expects a new boot of the replacement instead of its exit |
-| `TestReplicaMovesBackWithEmptyOrOldDisk`, `TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement` | They required that an old disk keeps its returning replacement out, which was [the bug](bugs/old-machine-displaces-its-replacement.md). Only an emptied or copied disk does so now |
+| `TestReplicaMovesBackWithEmptyOrOldDisk`, `TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement` | They required that an old disk keeps its returning replacement out, which was [the bug](bugs/old-machine-displaces-its-replacement.md). A first change dropped that step, or emptied the disk. They now keep the old disk, and require that its process exits beside the later one, and stays out |
 | `TestProcessThatOnlyTwoPeersStillAddressExits` | Now `…StartsAgain`. `TestReplacedProcessThatTwoPeersStillAddressExits` keeps the exit beside a replacement |
 | `TestRunningSurvivorsElectOneOfTwoRebuiltReplicas` | No longer an expected failure. Its last step, the repetition, has moved to the expected failure with an unapplied entry |
 | `TestPeerCannotForgeOrReplayObjection` | Also forges the disk number |

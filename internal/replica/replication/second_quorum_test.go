@@ -7,6 +7,19 @@ import (
 	"time"
 )
 
+// startBesidePeers starts a process on old that exchanges messages only with peers.
+func (old *replacedProcess) startBesidePeers(peers []ReplicaID) {
+	old.cluster.startOldMachine(old.testReplica)
+	sendToPeer := old.node.config.Send
+	old.node.config.Send = func(to ReplicaID, message []byte) {
+		if slices.Contains(old.peers, to) {
+			sendToPeer(to, message)
+		}
+	}
+	old.node.config.SendOnAllLinks = old.node.config.Send
+	old.connectPeers(peers, func(*envelope) bool { return true })
+}
+
 // requireNoSecondQuorum requires that minority, whose only other peer is old, elects no leader and serves no read while
 // the other replicas commit. No command precedes the wait, so the log of minority lacks no acknowledged one during it.
 func (c *testCluster) requireNoSecondQuorum(old *replacedProcess, minority []ReplicaID) {
@@ -50,15 +63,7 @@ func TestOldMachineBesideTwoPartitionedReplicasFormsNoQuorum(t *testing.T) {
 	c.waitForConvergence(ids...)
 	c.clock.Advance(time.Second)
 	c.partitionNetwork(minority...)
-	c.startOldMachine(old.testReplica)
-	sendToPeer := old.node.config.Send
-	old.node.config.Send = func(to ReplicaID, message []byte) {
-		if slices.Contains(old.peers, to) {
-			sendToPeer(to, message)
-		}
-	}
-	old.node.config.SendOnAllLinks = old.node.config.Send
-	old.connectPeers(minority, func(*envelope) bool { return true })
+	old.startBesidePeers(minority)
 	c.requireNoSecondQuorum(old, minority)
 }
 

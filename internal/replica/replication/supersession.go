@@ -1,6 +1,12 @@
 package replication
 
-import "errors"
+import (
+	"errors"
+	"math"
+
+	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
+	"github.com/fuller-keyforge/keyforge/internal/storage/kv"
+)
 
 // A process whose boot is final can learn of a later incarnation in two ways: another process has started, or its disk
 // lacks a boot that had ended before it started. In the second case the peers still address its own boot, because they
@@ -10,7 +16,9 @@ import "errors"
 const supersessionTicks = 3 * announcementTicks
 
 var (
-	errSuperseded = errors.New("the replicas know a later boot with this replica's key: a second process has " +
+	// disputedRejoinKey holds the rejoinNumber of the last boot that has restarted although only two peers addressed it.
+	disputedRejoinKey = []byte{'r'}
+	errSuperseded     = errors.New("the replicas know a later boot with this replica's key: a second process has " +
 		"superseded this one, or else its disk is old; run exactly one")
 	// ErrOutdatedBoot tells the caller to start a new Node on the same storage, which may then meet an objection.
 	ErrOutdatedBoot = errors.New("its disk lacked an earlier boot, or a machine that it has replaced has started, so it " +
@@ -56,6 +64,7 @@ func (n *Node) recordSupersession(from *peer, e *envelope, m *announcement) {
 
 // tickSupersession ends the boot after the wait. A rejoin needs two peers, so QuorumSize others rule it out.
 // With fewer, a new boot may supersede a process that only the others reach. That one returns if it is a replacement.
+// A clone would return too, so two consecutive boots of a disk never both restart for that reason.
 func (n *Node) tickSupersession() {
 	s := &n.supersession
 	if s.deadlineTick == 0 || n.tickCount < s.deadlineTick {
@@ -67,9 +76,15 @@ func (n *Node) tickSupersession() {
 			unchangedCount++
 		}
 	}
-	if unchangedCount >= QuorumSize || unchangedCount >= minChallengerCount && !s.hasLaterDisk {
+	switch {
+	case unchangedCount >= QuorumSize:
 		n.stopOnError(ErrOutdatedBoot)
-	} else {
+	case unchangedCount >= minChallengerCount && !s.hasLaterDisk && !n.followsDisputedBoot:
+		s.deadlineTick = math.MaxUint64
+		encoded := wire.Encode(&n.rejoinNumber)
+		n.log.queue.addMutation(func(writer kv.Writer) { writer.Set(disputedRejoinKey, encoded) })
+		n.log.flushWrites(func() { n.stopOnError(ErrOutdatedBoot) })
+	default:
 		n.stopOnError(errSuperseded)
 	}
 }

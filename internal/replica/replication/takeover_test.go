@@ -125,6 +125,13 @@ func testMissedReplacement(t *testing.T, clockOffset time.Duration, restartsRepl
 // replacement, and keep the links that old has dialed. Its process must stop, and stay stopped after a restart.
 func (c *testCluster) requireReturnOfReplacement(old *testReplica) {
 	c.t.Helper()
+	c.restartReplacement(old)
+	c.waitForConvergence(allReplicas...)
+	c.requireSupersession(old)
+}
+
+func (c *testCluster) restartReplacement(old *testReplica) {
+	c.t.Helper()
 	if !old.node.hasStartedCatchUp || old.failure != nil {
 		c.t.Fatalf("the old machine has the error %v, expected it to have rejoined", old.failure)
 	}
@@ -136,7 +143,11 @@ func (c *testCluster) requireReturnOfReplacement(old *testReplica) {
 	c.removePartition()
 	c.crashReplicas(old.id)
 	c.startReplicas(old.id)
-	c.waitForConvergence(allReplicas...)
+}
+
+// requireSupersession requires that the process of old stops, and that its next one meets an objection.
+func (c *testCluster) requireSupersession(old *testReplica) {
+	c.t.Helper()
 	if c.clock.Advance(5 * time.Second); !errors.Is(old.failure, errSuperseded) {
 		c.t.Fatalf("the old machine has the error %v, expected %v", old.failure, errSuperseded)
 	}
@@ -160,6 +171,14 @@ func TestReplacementBesideTwoOldDisksNeedsANewBootAfterItsPartition(t *testing.T
 	c.removePartition()
 	c.clock.Advance(5 * time.Second)
 	c.requireNewBoot(old.id)
+	c.restartReplacement(old)
+	c.requireSupersession(old)
+	// The others have started another Raft history, so the replacement keeps its disk for the recovery.
+	c.requireWaiting(old.id, "which that replica does not have")
+	if r := c.getReplica(old.id); r.failure != nil || r.machine.count != c.acknowledgedCount {
+		t.Fatalf("the replacement has the error %v and %d of %d acknowledged commands", r.failure, r.machine.count,
+			c.acknowledgedCount)
+	}
 }
 
 func TestReplacementReturnsAfterItsOutage(t *testing.T) {
@@ -314,6 +333,14 @@ func TestOldMachineReturnsIfReplacementNeverRejoined(t *testing.T) {
 	c.waitForConvergence(ids...)
 }
 
+// requireYieldToLaterDisk starts later beside the running process of its replica, which must stop and stay stopped.
+func (c *testCluster) requireYieldToLaterDisk(later *testReplica) {
+	c.t.Helper()
+	earlier := c.getReplica(later.id)
+	c.replicas[later.id-1] = later
+	c.requireReturnOfReplacement(earlier)
+}
+
 func TestReplicaMovesBackWithEmptyOrOldDisk(t *testing.T) {
 	for name, prepareMachine := range map[string]func(*testReplica){
 		"empty": func(r *testReplica) { r.disk = newEmptyDisk() },
@@ -331,11 +358,13 @@ func TestReplicaMovesBackWithEmptyOrOldDisk(t *testing.T) {
 			c.startReplicas(old.id)
 			c.waitForConvergence(ids...)
 
-			if name == "empty" { // Beside an old disk, see TestReplacementReturnsAfterItsOutage.
-				c.startOldMachine(replacement)
-				c.dialOldMachine(replacement, ids[:2]...)
-				c.requireOldMachineExit(replacement)
+			if name == "old" { // It has only stood in, so it yields to the later disk.
+				c.requireYieldToLaterDisk(replacement)
+				return
 			}
+			c.startOldMachine(replacement)
+			c.dialOldMachine(replacement, ids[:2]...)
+			c.requireOldMachineExit(replacement)
 		})
 	}
 }
@@ -390,7 +419,7 @@ func TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement(t *testing.T) {
 				c.replaceDisk(old.id, old.disk.clone())
 				c.startReplicas(old.id)
 			}
-			for range 3 { // The two machines exchange their roles.
+			for round := range 3 { // The two machines exchange their roles.
 				c.waitForConvergence(ids...)
 				c.clock.Advance(time.Second)
 				c.startOldMachine(old)
@@ -398,12 +427,14 @@ func TestOldMachineWithAnyDiskYieldsOnlyToLiveReplacement(t *testing.T) {
 				c.requireOldMachineExit(old)
 
 				c.crashReplicas(old.id)
-				disk := old.disk.clone()
-				if diskName != "copied" { // An earlier disk would yield to the other machine.
-					disk = newEmptyDisk()
-				}
-				c.replicas[old.id-1], old = &testReplica{id: old.id, disk: disk}, c.getReplica(old.id)
+				c.replicas[old.id-1], old = &testReplica{id: old.id, disk: old.disk.clone()}, c.getReplica(old.id)
 				c.startReplicas(old.id)
+				if diskName == "old" || diskName == "empty" && round > 0 { // That disk is the earlier one, and only stands in.
+					c.waitForConvergence(ids...)
+					standIn := c.getReplica(old.id)
+					c.requireYieldToLaterDisk(old)
+					old = standIn
+				}
 			}
 			c.waitForConvergence(ids...)
 		})
@@ -520,4 +551,35 @@ func TestRedialingPeersDoNotAdmitOldMachineWhileReplicasAreDown(t *testing.T) {
 			c.requireOldMachineExit(old)
 		})
 	}
+}
+
+// Each process reaches two peers, which relay no claim to the other one. Both restart when they ask for it.
+func TestTwoClonesDoNotRestartEachOtherForever(t *testing.T) {
+	c, ids := startCluster(t, 1, Limits{})
+	id := ids[2]
+	original := c.getReplica(id)
+	clone := &replacedProcess{testReplica: &testReplica{id: id, disk: original.disk.clone()}, cluster: c}
+	for _, peer := range ids[:2] {
+		c.blocked[peer][id], c.blocked[id][peer] = true, true
+	}
+	clone.startBesidePeers(ids[:2])
+	restartCount := 0
+	for range 600 {
+		c.clock.Advance(100 * time.Millisecond)
+		if errors.Is(original.failure, ErrOutdatedBoot) {
+			restartCount++
+			c.crashReplicas(id)
+			c.startReplicas(id)
+		}
+		if errors.Is(clone.failure, ErrOutdatedBoot) {
+			restartCount++
+			clone.startBesidePeers(ids[:2])
+		}
+	}
+	if restartCount == 0 || restartCount > 2 || (original.failure == nil) == (clone.failure == nil) ||
+		!errors.Is(errors.Join(original.failure, clone.failure), errSuperseded) {
+		t.Fatalf("after %d restarts, the original has the error %v and the clone %v, expected one or two restarts and "+
+			"one exit", restartCount, original.failure, clone.failure)
+	}
+	c.waitForConvergence(subtractElements(ids, ids[2:3])...)
 }
