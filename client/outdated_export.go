@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,7 +16,8 @@ const sizeComparisonTimeout = time.Second
 
 // refuseOutdatedExport returns the result of call, unless its replica has no read lease and another endpoint has
 // certified more entries. Without a lease, a replica is either in an outage of the witnesses or a lost machine. The
-// ledger of a recovery without loss is longer than any that a lost machine can certify.
+// ledger of a recovery without loss is longer than any that a lost machine can certify. That of a last
+// resort can be shorter, so only ledgers that contain the replica's latest last resort count.
 func refuseOutdatedExport[Response any](
 	ctx context.Context, c *Client, call func(context.Context) (Response, error),
 ) (zero Response, _ error) {
@@ -32,10 +34,14 @@ func refuseOutdatedExport[Response any](
 	if err != nil {
 		return zero, newVerificationError("the certified size of a replica without a read lease: %w", err)
 	}
+	loss, err := parseLossPrefix(info.ResponseHeader().Get(apilink.UnleasedLossHeader))
+	if err != nil {
+		return zero, newVerificationError("the last resort of a replica without a read lease: %w", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, sizeComparisonTimeout)
 	defer cancel()
 	for other := range callEndpoints(ctx, c, func(ctx context.Context, service serviceClient) (*uint64, error) {
-		checkpoint, err := c.pin.fetchCheckpoint(ctx, service, ledgerPrefix{}, true)
+		checkpoint, err := c.pin.fetchCheckpoint(ctx, service, loss, true)
 		if err != nil {
 			return nil, err
 		}
@@ -47,4 +53,17 @@ func refuseOutdatedExport[Response any](
 		}
 	}
 	return response, nil
+}
+
+// parseLossPrefix returns the empty prefix if header, the value of apilink.UnleasedLossHeader, is empty.
+func parseLossPrefix(header string) (prefix ledgerPrefix, err error) {
+	if header == "" {
+		return prefix, nil
+	}
+	size, root, _ := strings.Cut(header, " ")
+	if prefix.Size, err = strconv.ParseUint(size, 10, 64); err != nil {
+		return prefix, err
+	}
+	err = prefix.Root.UnmarshalText([]byte(root))
+	return prefix, err
 }

@@ -13,6 +13,9 @@ const (
 	SummaryHeader = "Keyforge-Summary"
 	// UnleasedSizeHeader is the certified size of a replica that serves an export or a page without a read lease.
 	UnleasedSizeHeader = "Keyforge-Unleased-Size"
+	// UnleasedLossHeader accompanies it after a last resort. It is the size and the root of the ledger prefix that ends
+	// with the latest one, in decimal and hexadecimal, separated by a space.
+	UnleasedLossHeader = "Keyforge-Unleased-Loss"
 	// ProbePath responds with status 503 unless the replica can serve a linearizable read.
 	ProbePath = "/probe"
 

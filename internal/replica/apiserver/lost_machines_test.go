@@ -2,13 +2,17 @@ package apiserver_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
 	keyforgev1 "github.com/fuller-keyforge/keyforge/api/keyforge/v1"
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/crypto/group"
+	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/log"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/refusal"
 )
 
@@ -42,4 +46,33 @@ func TestExportsAvoidLostMachinesBesideARecoveredEndpoint(t *testing.T) {
 	requireError(t, err, client.ErrVerification, "if it is a lost machine")
 	_, err = archivist.ReadArchivePage(t.Context(), 3, request)
 	requireSuccess(t, err)
+}
+
+// The recovered referee has no lease, and the ledger of the lost machines is longer.
+func TestExportsOfALastResortAreNotRefusedForALostMachine(t *testing.T) {
+	lost, recovered := startService(t), startService(t)
+	for _, s := range []*service{lost, recovered} {
+		s.leaseRefusal.Store(refusal.New(refusal.NoQuorum, "the lease has expired"))
+		s.fixture.CommitAction(&record.SetProtocolVersion{Version: protocol.LatestVersion})
+	}
+	for _, vaultID := range []string{"a", "b", "c"} {
+		lost.issueKey(log.Owner{Tenant: "alice", VaultID: vaultID}, vaultID, group.Ed25519)
+	}
+	recovered.fixture.CommitAction(ledgertest.NewRecovery(recovered.fixture.GetView(), 5, true))
+	lostSize, size := lost.fixture.GetView().GetSize(), recovered.fixture.GetView().GetSize()
+	if lostSize <= size {
+		t.Fatalf("the lost ledger has %d entries, expected more than %d", lostSize, size)
+	}
+	archivist := lost.openClient(t, lost.fixture.Genesis.Administrators[0].Name,
+		client.Config{Endpoints: slices.Concat(lost.endpoints[:3], recovered.endpoints[3:])})
+	request := &keyforgev1.ReadArchivePageRequest{Pin: &keyforgev1.Pin{Certified: true}}
+	_, err := archivist.ReadArchivePage(t.Context(), 3, request)
+	requireSuccess(t, err)
+
+	for recovered.fixture.GetView().GetSize() <= lostSize {
+		recovered.fixture.CommitAction(&record.AddAuditor{
+			Party: ledgertest.NewParty(fmt.Sprint("auditor-", recovered.fixture.GetView().GetSize()))})
+	}
+	_, err = archivist.ReadArchivePage(t.Context(), 0, request)
+	requireError(t, err, client.ErrVerification, "if it is a lost machine")
 }

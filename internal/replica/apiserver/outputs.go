@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -173,10 +174,18 @@ func (g outputGate) markUnleased(ctx context.Context, procedure string, header h
 	}
 	return g.limitCertification(ctx, func(ctx context.Context) error {
 		log, err := g.Backend.WaitForCertification(ctx, 1)
-		if err == nil {
-			header.Set(apilink.UnleasedSizeHeader, strconv.FormatUint(log.GetSigned().Size, 10))
+		if err != nil {
+			return err
 		}
-		return err
+		header.Set(apilink.UnleasedSizeHeader, strconv.FormatUint(log.GetSigned().Size, 10))
+		if loss := log.GetView().GetLatestLoss(); loss.Index > 0 {
+			prefix, err := log.GetView().ComputePrefixCheckpoint(loss.Index + 1)
+			if err != nil {
+				return err
+			}
+			header.Set(apilink.UnleasedLossHeader, fmt.Sprint(prefix.Size, " ", prefix.Root))
+		}
+		return nil
 	})
 }
 
