@@ -10,6 +10,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
+	"github.com/fuller-keyforge/keyforge/internal/spec/segment"
 )
 
 // replaceMachines links all nodes to replicas on storages.
@@ -188,5 +189,32 @@ func TestOperatorRequestsALostProofOfTheRecovery(t *testing.T) {
 	c.RequireEqual("the count of requests for the proof", requestCount, 1)
 	if heartbeatCount == 0 {
 		t.Error("the operator answered none of 15 heartbeat requests in 1.5 s")
+	}
+}
+
+// Three replaced machines can form a second quorum with two partitioned replicas. Its check passes while the ledger is
+// idle, and it learns of the other quorum's entries only from the heads.
+func TestHeadsBeyondTheLedgerRenewNoLease(t *testing.T) {
+	c := StartCluster(t, Options{})
+	c.CreateKeys(c.Leader, 1)
+	c.Loop.Advance(time.Second)
+	c.RequireSuccess(c.Leader.CheckReadLease())
+	reportCount := 0
+	c.Intercept = func(m *Message) {
+		if report, isReport := m.Content.(*message.HeadReport); isReport {
+			report.Head.Size = c.Leader.GetView().GetSize() + 1
+			reportCount++
+		}
+	}
+	c.Loop.Advance(segment.LeaseDuration + time.Second)
+	for index, n := range c.Replicas {
+		if reportCount == 0 || n.CheckReadLease() == nil {
+			t.Fatalf("replica %d has a lease after %d reports of an entry that it lacks", index, reportCount)
+		}
+	}
+	c.Intercept = nil
+	c.Loop.Advance(2 * time.Second)
+	for _, n := range c.Replicas {
+		c.RequireSuccess(n.CheckReadLease())
 	}
 }

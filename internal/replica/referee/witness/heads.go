@@ -33,8 +33,9 @@ type head struct {
 	// nonce is that of the request that awaits its report since firstRequestTime, or 0.
 	nonce                             uint64
 	firstRequestTime, lastRequestTime time.Duration
-	// leaseExpiry counts from the first request that the last solicited report can answer.
-	leaseExpiry time.Duration
+	// reportExpiry counts from the first request that the last solicited report can answer. leaseExpiry is that of the
+	// last report whose head the ledger has contained.
+	reportExpiry, leaseExpiry time.Duration
 }
 
 // listSets returns the sets from that of the first unwitnessed entry to the latest one. For a ledger without a set, it
@@ -104,7 +105,7 @@ func (w *writer) handleHeadReport(from machine.Peer, report *message.HeadReport)
 	case h == nil:
 		return
 	case report.Nonce != 0 && report.Nonce == h.nonce:
-		h.report, h.nonce, h.leaseExpiry = report, 0, h.firstRequestTime+segment.LeaseDuration
+		h.report, h.nonce, h.reportExpiry = report, 0, h.firstRequestTime+segment.LeaseDuration
 	case report.Nonce != 0 && h.report != nil && report.Nonce == h.report.Nonce && report.IsAnchored &&
 		!h.report.IsAnchored:
 		h.report = report

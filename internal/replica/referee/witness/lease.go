@@ -51,13 +51,23 @@ func (w *writer) computeLeaseExpiry(sets []*witnessSet) time.Duration {
 		expiries := make([]time.Duration, len(set.members))
 		for index, operator := range set.members {
 			if h := w.heads[operator]; h != nil && h.report != nil && h.report.Term <= w.witnessed.Term {
-				expiries[index] = h.leaseExpiry
+				expiries[index] = w.renewWitnessLease(h)
 			}
 		}
 		slices.Sort(expiries)
 		expiry = min(expiry, expiries[len(expiries)-set.quorum.AcknowledgementCount])
 	}
 	return max(expiry, w.findPeerLeaseExpiry())
+}
+
+// renewWitnessLease returns h.leaseExpiry. A head that the ledger lacks renews it only once the replica has caught up,
+// because it may be from a second quorum of the same term.
+func (w *writer) renewWitnessLease(h *head) time.Duration {
+	if h.leaseExpiry < h.reportExpiry &&
+		(h.report.Term < w.witnessed.Term || h.report.Head.Size == 0 || w.containsBoundary(h.report.Head)) {
+		h.leaseExpiry = h.reportExpiry
+	}
+	return h.leaseExpiry
 }
 
 // findPeerLeaseExpiry returns the time until which two peers have a lease, for a replica that reaches too few
