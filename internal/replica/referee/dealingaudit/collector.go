@@ -46,9 +46,9 @@ type collectedSession struct {
 // collectedHeader is that of the first authentic dealing of a dealer.
 type collectedHeader struct {
 	protocol.Header
-	// sources holds the indices, from 1, of the replicas that have supplied the dealing. A copy hides no later dealing,
-	// because a compromised replica can claim that the victim has checked it.
-	sources protocol.IndexSet
+	// checkedBy lists the members that have checked the dealing according to every source. A compromised replica can
+	// claim that the victim has, and an honest one names further members in later copies.
+	checkedBy protocol.IndexSet
 }
 
 // Start starts the machine of every replica.
@@ -110,27 +110,28 @@ func (c *collector) addDealings(
 		case result == nil && onUnknown != nil:
 			onUnknown()
 		case result != nil:
-			result.dealings = c.removeRepeated(result, source)
+			result.dealings = c.removeRepeated(result)
 			c.handleInspection(result)
 		}
 	})
 }
 
-// removeRepeated returns the dealings of result that neither this replica nor source has supplied before.
-func (c *collector) removeRepeated(result *inspection, source int) (first []message.UncheckedDealing) {
-	ownIndex, sourceIndex := protocol.Index(c.ReplicaIndex+1), protocol.Index(source+1)
+// removeRepeated returns the dealings of result that are new, or that need further members. It omits the earlier ones.
+func (c *collector) removeRepeated(result *inspection) (first []message.UncheckedDealing) {
 	for _, unchecked := range result.dealings {
 		s, header := c.getSession(result.SessionID), unchecked.Dealing.Header
 		index := slices.IndexFunc(s.headers, func(known collectedHeader) bool { return known.Dealer == header.Dealer })
 		if index < 0 {
 			header.Constant = slices.Clone(header.Constant) // The original keeps its whole message in memory.
-			index, s.headers = len(s.headers), append(s.headers, collectedHeader{Header: header})
+			s.headers, first = append(s.headers, collectedHeader{header, unchecked.CheckedBy}), append(first, unchecked)
+			continue
 		}
 		switch known := &s.headers[index]; {
 		case !known.HasSameContent(&header):
 			result.evidence = append(result.evidence, result.NewEquivocationEvidence(known.Header, header))
-		case !known.sources.Contains(ownIndex) && !known.sources.Contains(sourceIndex):
-			known.sources.Add(sourceIndex)
+		case known.checkedBy&^unchecked.CheckedBy != 0:
+			further := known.checkedBy &^ unchecked.CheckedBy
+			known.checkedBy, unchecked.CheckedBy = known.checkedBy&^further, result.GetAllIndices()&^further
 			first = append(first, unchecked)
 		}
 	}

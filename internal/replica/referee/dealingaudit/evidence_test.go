@@ -198,3 +198,25 @@ func TestDealingsOfEarlierSessionsNeverOverflowTheQueueOfAnAbsentMember(t *testi
 	c.RestartOperator(1)
 	waitForEjection(c)
 }
+
+// One replica copies a dealing first for a member with a valid share, and later for the victim.
+func TestSecondCopyThatNamesAFurtherMemberIsAudited(t *testing.T) {
+	c := refereetest.StartCluster(t, refereetest.Options{})
+	session, response := withholdDealing(c, "vault")
+	response = corruptShare(c, session, *response, 1)
+	checkedBy := session.GetAllIndices()
+	sendCopy := func(member protocol.OperatorID) {
+		checkedBy.Remove(protocol.FindIndex(session.Members, c.Genesis.Operators[member].SigningKey))
+		c.SendMessage(c.Followers[1].GetIdentityKey(), c.Followers[0].GetIdentityKey(), &message.UnusedDealings{
+			SessionID: session.SessionID,
+			Dealings:  []message.UncheckedDealing{{Dealing: &response.Dealing, CheckedBy: checkedBy}}})
+	}
+	for range 2 {
+		sendCopy(2)
+		c.Loop.Advance(5 * time.Second)
+		c.RequireEqual("the request count", countRequests(c), 1)
+	}
+	sendCopy(1)
+	waitForEjection(c)
+	c.RequireEqual("the request count after the ejection", countRequests(c), 2)
+}
