@@ -95,7 +95,8 @@ func (a *accountability) markStoredCheats() {
 // discardReceivedCheats drops those that a crash of n, or the loss of its disk, may take from a holder or a victim.
 func (a *accountability) discardReceivedCheats(n *node, isDiskLost bool) {
 	a.receivedCheats = slices.DeleteFunc(a.receivedCheats, func(c *receivedCheat) bool {
-		isHolder := slices.ContainsFunc(c.holders, func(p *process) bool { return p.node == n })
+		// The process of a lost machine that keeps running belongs to a copy of n.
+		isHolder := slices.ContainsFunc(c.holders, func(p *process) bool { return p.node.key == n.key })
 		return isHolder && (isDiskLost || !c.isStored) || isDiskLost && slices.Contains(c.event.Victims, n.name)
 	})
 }
