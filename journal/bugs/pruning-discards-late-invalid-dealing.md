@@ -24,7 +24,7 @@ A dealing that first arrives after its session is pruned names only the hash of 
 
 ## Test
 
-`TestStoredDealingEjectsAfterItsSessionIsPruned` and `TestDealingThatFollowsThePruningOfItsSessionIsCounted` in `internal/replica/referee/pruning`. Both fail without the fix.
+`TestStoredDealingEjectsAfterItsSessionIsPruned` and `TestKnownIssueDealingThatFollowsThePruningOfItsSessionEjectsNobody`, which checks the count, in `internal/replica/referee/pruning`. Both fail without the fix.
 
 ## Cost
 

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
@@ -9,11 +11,21 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/validity"
 )
 
+// An epoch secret is needed to check unused dealings. So an erasure waits up to statusTimeout for each replica to say
+// whether it has any, and up to pendingAuditTimeout for those. Neither lets one replica prevent it.
+const (
+	statusTimeout       = 5 * time.Second
+	pendingAuditTimeout = time.Hour
+)
+
 // erasureState holds the replicas' statements about the operator's epochs. A restart loses it, and they repeat them.
 type erasureState struct {
 	statuses [protocol.RefereeCount]message.EpochStatus
 	// erasableEpoch is the Epoch of the latest record.EraseEpoch that record.ErasureQuorum replicas have signed, or 0.
 	erasableEpoch uint32
+	// eraseIndex is the ledger index of that record, and permissionTime is when it arrived.
+	eraseIndex     uint64
+	permissionTime time.Duration
 	// isSweeping is set while sweepClosedKeys runs.
 	isSweeping bool
 	// sweptEpoch is the erasableEpoch of its last complete run.
@@ -32,12 +44,30 @@ func (n *Node) handleEpochStatus(replica int, status *message.EpochStatus) {
 		if err != nil {
 			n.logger.Warn("refused an erasure", "replica", n.options.Genesis.Referees[replica].Name, "error", err)
 		} else if erasure := certified.GetBody(); erasure.SigningKey == n.signingKey {
-			n.erasure.erasableEpoch = max(n.erasure.erasableEpoch, erasure.Epoch)
+			n.permitErasure(erasure.Epoch, status.Erasure.Index)
 			n.sweepClosedKeys()
 			n.reviewBeforeLastErasure()
 		}
 	}
 	n.epochs.reconcileEpochs()
+}
+
+// permitErasure takes the epoch and the ledger index of a certified record.EraseEpoch.
+func (n *Node) permitErasure(epoch uint32, index uint64) {
+	if e := &n.erasure; epoch > e.erasableEpoch {
+		e.erasableEpoch, e.eraseIndex, e.permissionTime = epoch, index, n.loop.Now()
+		n.loop.Schedule(statusTimeout, n.epochs.reconcileEpochs)
+		n.loop.Schedule(pendingAuditTimeout, n.epochs.reconcileEpochs)
+	}
+}
+
+// isAwaitingAudits reports whether a replica may have dealings that the operator can check only before the erasure.
+func (n *Node) isAwaitingAudits() bool {
+	elapsed := n.loop.Now() - n.erasure.permissionTime
+	return !n.hasLeftPool() && slices.ContainsFunc(n.erasure.statuses[:], func(status message.EpochStatus) bool {
+		return status.EraseIndex < n.erasure.eraseIndex && elapsed < statusTimeout ||
+			status.HasPendingAudits && elapsed < pendingAuditTimeout
+	})
 }
 
 // isFinal reports whether a certified record allows the erasure of every epoch.
@@ -47,7 +77,7 @@ func (e *erasureState) isFinal() bool { return e.erasableEpoch == record.FinalEp
 // also shown that no share remains. The latest secret stays while unrecorded shares need it.
 func (m *epochManager) listErasableEpochs() (erasable []uint32) {
 	n := m.node
-	if !n.isShareStoreCurrent() {
+	if !n.isShareStoreCurrent() || n.isAwaitingAudits() {
 		return nil
 	}
 	maxEpoch := min(m.registration.RetiredEpoch, n.erasure.erasableEpoch)
@@ -83,6 +113,8 @@ func (n *Node) describeErasureDelay() string {
 	switch {
 	case oldest > registration.RetiredEpoch:
 		condition = "the referee has reshared its keys"
+	case oldest <= n.erasure.erasableEpoch && n.isAwaitingAudits():
+		condition = "the daemon has checked the replicas' unused dealings, for at most an hour"
 	case oldest <= n.erasure.erasableEpoch:
 		condition = "the outcome stream has replaced its shares"
 	case status.UnconfirmedKeyCount > 0:

@@ -9,6 +9,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/pool/operator/sharestore"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
+	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/record"
 	"github.com/fuller-keyforge/keyforge/internal/spec/wire"
 	"github.com/fuller-keyforge/keyforge/internal/storage/kv/kvtest"
@@ -57,5 +58,29 @@ func TestErasureFromAReplicaWithoutTheFollowedRecoveryIsIgnored(t *testing.T) {
 		if p.erasure.erasableEpoch != expectedEpoch {
 			t.Errorf("erasableEpoch is %d with restartTerm %d, expected %d", p.erasure.erasableEpoch, restartTerm, expectedEpoch)
 		}
+	}
+}
+
+func TestOneReplicaDelaysAnErasureOnlyUntilATimeout(t *testing.T) {
+	const eraseIndex = 7
+	for timeout, status := range map[time.Duration]message.EpochStatus{
+		statusTimeout:       {EraseIndex: eraseIndex - 1},
+		pendingAuditTimeout: {EraseIndex: eraseIndex, HasPendingAudits: true},
+	} {
+		f := newFixture(t)
+		p := f.startProcess(kvtest.NewMemory())
+		f.loop.Advance(time.Second)
+		protocoltest.Require(p.RotateEpoch())
+		f.registration.RetiredEpoch = 1
+		f.loop.Advance(time.Second)
+		for index := range p.erasure.statuses {
+			p.erasure.statuses[index].EraseIndex = eraseIndex
+		}
+		p.erasure.statuses[0] = status
+		p.permitErasure(1, eraseIndex)
+		f.loop.Advance(timeout - time.Second)
+		f.requireEpochs(2, 1, 2)
+		f.loop.Advance(2 * time.Second)
+		f.requireEpochs(2, 2)
 	}
 }

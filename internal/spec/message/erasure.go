@@ -53,6 +53,10 @@ type EpochStatus struct {
 	// NeedsBackup and UnconfirmedKeyCount say what the erasure of the next retired epoch waits for.
 	NeedsBackup         bool
 	UnconfirmedKeyCount uint64
+	// EraseIndex is the ledger index of the operator's latest record.EraseEpoch, or 0.
+	EraseIndex uint64
+	// HasPendingAudits is set while the replica has dealings from before EraseIndex for the operator to check.
+	HasPendingAudits bool
 	// Erasure is the operator's latest record.EraseEpoch. Only the leader sets it.
 	Erasure *record.CertifiedEntry
 }
@@ -63,5 +67,7 @@ func (m *EpochStatus) Transcode(c *wire.Codec) {
 	c.Fixed(m.RotationID[:])
 	c.Bool(&m.NeedsBackup)
 	wire.Uint(c, &m.UnconfirmedKeyCount)
+	wire.Uint(c, &m.EraseIndex)
+	c.Bool(&m.HasPendingAudits)
 	wire.Optional(c, &m.Erasure)
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// The dealings for a member that has not responded for copyDelay go to copyCount other replicas, which audit them too.
+	// The dealings for a member that is disconnected, or has not responded for copyDelay, go to copyCount other replicas,
+	// which audit them too.
 	copyDelay = 2 * time.Second
 	copyCount = 2
 	// Each member can cause copies of maxQueueLength dealings, and then of one per copyInterval. So members that delay
@@ -29,14 +30,11 @@ type originalDealing struct {
 	uncopied protocol.IndexSet
 }
 
-// scheduleCopies takes dealings of one session with members.
-func (s *sender) scheduleCopies(members []protocol.Member, originals []originalDealing) {
-	if len(originals) > 0 {
-		s.Schedule(copyDelay, func() { s.sendCopies(members, originals) })
+// sendCopies takes dealings of one session with members. isNew is set if those have had no time to respond.
+func (s *sender) sendCopies(members []protocol.Member, originals []originalDealing, isNew bool) {
+	if len(originals) == 0 {
+		return
 	}
-}
-
-func (s *sender) sendCopies(members []protocol.Member, originals []originalDealing) {
 	all, replicas := protocol.NewIndexRange(len(members)), s.selectCopyHolders()
 	copies := &message.UnusedDealings{SessionID: originals[0].id.sessionID}
 	for position := range originals {
@@ -50,7 +48,8 @@ func (s *sender) sendCopies(members []protocol.Member, originals []originalDeali
 		for index := range original.uncopied.All() {
 			switch operator := members[index-1].Operator; {
 			case !slices.Contains(stored.members, operator):
-			case len(replicas) == 0 || s.Now()-s.queues[operator].responseTime < copyDelay:
+			case len(replicas) == 0 ||
+				s.IsConnected(members[index-1].SigningKey) && (isNew || s.Now()-s.queues[operator].responseTime < copyDelay):
 				continue
 			case s.admitCopy(operator):
 				unchecked.CheckedBy.Remove(index)
@@ -66,7 +65,8 @@ func (s *sender) sendCopies(members []protocol.Member, originals []originalDeali
 			s.Send(replica, copies)
 		}
 	}
-	s.scheduleCopies(members, slices.DeleteFunc(originals, func(o originalDealing) bool { return o.uncopied == 0 }))
+	originals = slices.DeleteFunc(originals, func(o originalDealing) bool { return o.uncopied == 0 })
+	s.Schedule(copyDelay, func() { s.sendCopies(members, originals, false) })
 }
 
 // selectCopyHolders returns the first copyCount connected replicas after this one.

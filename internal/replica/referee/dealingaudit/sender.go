@@ -72,6 +72,7 @@ func startSender(c *Context) *sender {
 	s := &sender{Context: c, copyLimiters: make(map[protocol.OperatorID]*rate.Limiter)}
 	machine.HandleEvent(c, s.handleLedger)
 	machine.HandleEvent(c, s.addProblems)
+	machine.HandleEvent(c, s.findPendingAudits)
 	machine.HandleEvent(c, func(peer machine.Connected) {
 		if peer.Role == machine.RoleReplica {
 			s.requestCopyPass()
@@ -105,6 +106,20 @@ func (s *sender) handleLedger(event machine.LedgerReplaced) {
 		s.requestCopyPass()
 	}
 	s.sendNextRequest()
+}
+
+// findPendingAudits omits the deferred audits, whose epoch the member lacks already.
+func (s *sender) findPendingAudits(query *machine.PendingAuditQuery) {
+	query.CloseIndices = make(map[protocol.OperatorID]uint64)
+	for member, q := range s.queues {
+		switch {
+		case s.isRemoved(member):
+		case q.backlogCount > 0:
+			query.CloseIndices[member] = 0
+		case len(q.audits) > 0:
+			query.CloseIndices[member] = slices.MinFunc(q.audits, compareCloseIndices).closeIndex
+		}
+	}
 }
 
 func (s *sender) enqueueAudit(added auditID, members []protocol.OperatorID) {
@@ -161,7 +176,7 @@ func (s *sender) storeDealings(result *inspection) {
 		}
 	}
 	s.commitBatch(batch)
-	s.scheduleCopies(result.Members, originals)
+	s.sendCopies(result.Members, originals, true)
 	s.sendNextRequest()
 }
 

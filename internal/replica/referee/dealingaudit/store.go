@@ -32,9 +32,9 @@ type auditID struct {
 }
 
 // sortAudits puts ids in the order of their sessions' closing records.
-func sortAudits(ids []auditID) {
-	slices.SortStableFunc(ids, func(a, b auditID) int { return cmp.Compare(a.closeIndex, b.closeIndex) })
-}
+func sortAudits(ids []auditID) { slices.SortStableFunc(ids, compareCloseIndices) }
+
+func compareCloseIndices(a, b auditID) int { return cmp.Compare(a.closeIndex, b.closeIndex) }
 
 // audit describes one stored dealing.
 type audit struct {

@@ -19,13 +19,19 @@ const (
 	resendInterval = time.Minute
 )
 
+// operatorState is what an EpochStatus tells.
+type operatorState struct {
+	state.EpochState
+	hasPendingAudits bool
+}
+
 type notifier struct {
 	*Context
 	// operators and states are the result of the latest refresh, by operator ID.
 	operators []*state.Operator
 	states    []state.EpochState
 	// sent holds the state that each operator was last told.
-	sent           map[signature.PublicKey]state.EpochState
+	sent           map[signature.PublicKey]operatorState
 	nextResendTime time.Duration
 	proposalCount  int
 	// proposedIndex is the ledger index of the latest erasure that this replica has proposed, and certifiedIndex that of
@@ -35,7 +41,7 @@ type notifier struct {
 
 // Start starts the machine of every replica.
 func Start(c *Context) {
-	n := &notifier{Context: c, sent: make(map[signature.PublicKey]state.EpochState)}
+	n := &notifier{Context: c, sent: make(map[signature.PublicKey]operatorState)}
 	machine.HandleEvent(c, func(peer machine.Connected) { delete(n.sent, peer.Key) })
 	machine.HandleEvent(c, func(machine.LeadershipChanged) { clear(n.sent) })
 	machine.HandleEvent(c, n.addProblems)
@@ -53,7 +59,8 @@ func (n *notifier) refreshStates() {
 		n.nextResendTime = n.Now() + resendInterval
 		clear(n.sent)
 	}
-	view := n.GetView()
+	view, audits := n.GetView(), new(machine.PendingAuditQuery)
+	n.Publish(audits) // Its handler runs before the read completes.
 	var states []state.EpochState
 	var err error
 	n.Offload(func() {
@@ -66,7 +73,9 @@ func (n *notifier) refreshStates() {
 			return
 		}
 		n.operators, n.states = view.GetRegistry().Operators, states
-		for id, state := range states {
+		for id, epochs := range states {
+			closeIndex, hasAudits := audits.CloseIndices[n.operators[id].ID]
+			state := operatorState{epochs, hasAudits && closeIndex < epochs.EraseIndex}
 			if key := n.operators[id].SigningKey; state != n.sent[key] {
 				n.sendStatus(key, state)
 			}
@@ -75,10 +84,11 @@ func (n *notifier) refreshStates() {
 	})
 }
 
-func (n *notifier) sendStatus(operator signature.PublicKey, state state.EpochState) {
+func (n *notifier) sendStatus(operator signature.PublicKey, state operatorState) {
 	n.sent[operator] = state
 	status := &message.EpochStatus{RequiredEpoch: state.RequiredEpoch, RotationID: state.RotationID,
-		NeedsBackup: state.NeedsBackup, UnconfirmedKeyCount: state.UnconfirmedKeyCount}
+		NeedsBackup: state.NeedsBackup, UnconfirmedKeyCount: state.UnconfirmedKeyCount, EraseIndex: state.EraseIndex,
+		HasPendingAudits: state.hasPendingAudits}
 	isLeader := n.IsLeader(n.ReplicaIndex)
 	if state.EraseIndex == 0 || !isLeader { // Rotations need the followers' statuses, also while two replicas are down.
 		n.Send(operator, new(*status))

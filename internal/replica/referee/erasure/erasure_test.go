@@ -91,7 +91,7 @@ func TestErasureNeedsFourSignaturesOnTheOperatorsOwnRecord(t *testing.T) {
 	c.Intercept = func(m *refereetest.Message) {
 		if status, isStatus := m.Content.(*message.EpochStatus); isStatus && status.Erasure != nil {
 			if m.To == first.SigningKey {
-				certified = append(certified, &message.EpochStatus{Erasure: new(*status.Erasure)})
+				certified = append(certified, &message.EpochStatus{EraseIndex: status.EraseIndex, Erasure: new(*status.Erasure)})
 			}
 			status.Erasure.Checkpoint.Approvals = status.Erasure.Checkpoint.Approvals[:record.ErasureQuorum-1]
 		}

@@ -27,6 +27,12 @@ type LateDealingReceived struct {
 	Response *message.DealResponse
 }
 
+// PendingAuditQuery collects the members that have yet to check a stored dealing.
+type PendingAuditQuery struct {
+	// CloseIndices holds, per such member, a lower bound of the ledger indices that have closed those sessions.
+	CloseIndices map[protocol.OperatorID]uint64
+}
+
 // HandleWorkerMessage subscribes handle to the messages of type M from this replica's own workers. The embedded one has
 // the replica's key.
 func HandleWorkerMessage[M message.Message](owner Scoped, handle func(Peer, M)) {

@@ -1,6 +1,7 @@
 package pruning_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // sendLateInvalidDealing reshares the key. The first operator's dealing arrives after delay, with an invalid share for
@@ -71,7 +73,7 @@ func TestStoredDealingEjectsAfterItsSessionIsPruned(t *testing.T) {
 }
 
 // Nobody can authenticate such a dealing without the archive.
-func TestDealingThatFollowsThePruningOfItsSessionIsCounted(t *testing.T) {
+func TestKnownIssueDealingThatFollowsThePruningOfItsSessionEjectsNobody(t *testing.T) {
 	c, _ := startCluster(t, 4, false)
 	sendLateInvalidDealing(c, 2*time.Minute)
 	reshareKey(c, 2)
@@ -80,4 +82,12 @@ func TestDealingThatFollowsThePruningOfItsSessionIsCounted(t *testing.T) {
 	c.RequireEqual("the dropped dealings before its arrival", sumMetric(c, "referee_dropped_dealings_total"), 0)
 	c.Loop.Advance(2 * time.Minute)
 	c.RequireEqual("the dropped dealings", sumMetric(c, "referee_dropped_dealings_total"), 1)
+	c.Intercept = nil
+	c.Loop.Advance(2 * time.Minute)
+	knownissue.Bug{Name: "dealing-after-pruning-ejects-nobody"}.ExpectFailure(t, func() error {
+		if !c.Leader.GetView().Registry.IsEjected(c.Genesis.Operators[0].SigningKey) {
+			return errors.New("the dealer of an invalid share is not ejected, because its session was pruned first")
+		}
+		return nil
+	})
 }
