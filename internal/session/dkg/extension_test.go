@@ -1,6 +1,7 @@
 package dkg_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -239,6 +240,64 @@ func TestKnownIssueColludersThatTakeTurnsExtendEverySession(t *testing.T) {
 		if shortest > colluderDelay+2*saturatedDelay {
 			return fmt.Errorf("each of %d sessions has waited for a colluder, the shortest for %v",
 				colluderCount*roundCount, shortest)
+		}
+		return nil
+	})
+}
+
+// The runner shows member 2 another header of dealer 1. Member 7 deals, and then is silent.
+func TestExtensionDelaysNoVerdictForAnEquivocation(t *testing.T) {
+	const maxVerdictDelay = 400 * time.Millisecond
+	h := newSaturatedHarness(t)
+	s := h.cluster.NewSession(group.Ed25519)
+	other := s.CorruptShares(1, 0b1, 1)
+	delayAnswers[*message.AcknowledgementSubmission](h, s, 0b1000000, withheldDelay)
+	delay := h.filter
+	h.filter = func(e *envelope) {
+		showHeader(s, e, 0b10, other)
+		delay(e)
+	}
+	h.startSession(s)
+	h.loop.Advance(maxVerdictDelay)
+	h.requireEjected(s, 0b1, protocol.OffenseEquivocation)
+	if h.loop.Advance(ordinaryDuration - maxVerdictDelay); len(h.outcomes) > 0 {
+		t.Fatal("the session was not extended")
+	}
+}
+
+// Member 2 deals in time, and then takes stragglerDelay for each answer. It sees the conflict only in the bodies.
+func TestKnownIssueExtensionDelaysTheEvidenceOfASlowVictim(t *testing.T) {
+	const maxVerdictDelay = time.Second
+	measureVerdictDelay := func(isBusy bool) time.Duration {
+		h := newSaturatedHarness(t)
+		h.arbiter.IsBusy = isBusy
+		s := h.cluster.NewSession(group.Ed25519)
+		other, startTime := s.CorruptShares(1, 0b1, 1), h.loop.Now()
+		delayAnswers[message.Message](h, s, 0b10, stragglerDelay)
+		delay := h.filter
+		var evidenceTime time.Duration
+		h.filter = func(e *envelope) {
+			showHeader(s, e, 0b10, other)
+			switch delay(e); e.Message.(type) {
+			case *message.DealResponse:
+				e.Delay = saturatedDelay
+			case *message.EvidenceSubmission:
+				evidenceTime = cmp.Or(evidenceTime, h.loop.Now()+e.Delay)
+			}
+		}
+		h.startSession(s)
+		h.loop.Advance(5 * time.Second)
+		h.requireEjected(s, 0b1, protocol.OffenseEquivocation)
+		return evidenceTime - startTime
+	}
+	ordinaryDelay := measureVerdictDelay(false)
+	if ordinaryDelay > maxVerdictDelay {
+		t.Fatalf("the verdict took %v without an extension, expected at most %v", ordinaryDelay, maxVerdictDelay)
+	}
+	extendedDelay := measureVerdictDelay(true)
+	knownissue.Bug{Name: "extension-delays-a-slow-victim"}.ExpectFailure(t, func() error {
+		if extendedDelay > maxVerdictDelay {
+			return fmt.Errorf("the verdict took %v with an extension, and %v without", extendedDelay, ordinaryDelay)
 		}
 		return nil
 	})
