@@ -24,7 +24,7 @@ Two other options were rejected. A replica cannot withhold its signature from on
 
 ## Tests
 
-`TestDealingForADisconnectedMemberOutlastsAnImmediateStopOfItsHolder` and `TestMemberChecksStoredDealingsBeforeItErasesTheirEpoch` fail without the fix. `TestOneReplicaDelaysAnErasureOnlyUntilATimeout` checks both limits.
+`TestDealingForADisconnectedMemberOutlastsAnImmediateStopOfItsHolder` and `TestMemberChecksStoredDealingsBeforeItErasesTheirEpoch` fail without the fix. `TestOneReplicaDelaysAnErasureOnlyUntilATimeout` checks both limits. The original script asserted that no other replica had a copy, so its setup was changed: on real processes, the dealer is now ejected when the victim returns, while the first holder is down.
 
 ## Cost
 
