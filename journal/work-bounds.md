@@ -65,6 +65,6 @@ This table is from reading. [Security](../docs/security.md) has the rates.
 | `AuthorizeExport`; a redraw; `ReplaceSpendingKey` | 64; 64; 1 | Not run | 0.4; 0.6; 1.8 |
 | `CloseKey`, refused; `AttestLink` | 512 | Not run | 1.2; 1.3 |
 
-No call of the other tenant failed afterwards. From 3 to 5 s after the load, its rate was at least four fifths of that before the load, except in five runs. **It was 0 in one of the four runs of `CreateKey`, and 71% in another.** We did not trace the first. In the second, the leader started no abandoned request, and the processors stayed full for 3 s after the callers had left. `ExportKey`, `Sign` and `ListAuditEvents` each missed once, and met it when repeated. The rate before the load itself varied from 4 to 49 keys a second.
+No call of the other tenant failed afterwards. From 3 to 5 s after the load, its rate was at least four fifths of that before the load, except in five runs. **It was 0 in one of the four runs of `CreateKey`, and 71% in another.** The first most likely had [creates that a follower had failed](bugs/failed-relays-keep-their-creates-queued.md), which is fixed. In the second, the leader started no abandoned request, and the processors stayed full for 3 s after the callers had left. `ExportKey`, `Sign` and `ListAuditEvents` each missed once, and met it when repeated. The rate before the load itself varied from 4 to 49 keys a second.
 
 These runs do not reach every quota. The quotas apply per replica, and the generator spread its calls over all five. Its four shared cores could not keep more than 51,200 calls busy, so creates, signatures, reads and watches stayed far below theirs. Beyond about 12,000 calls a replica refuses, and **nothing bounds the cost of refusals** to callers that ignore the retry delay. `EnrollSpendingKey`, `AcceptLoss`, `ExportEvidence` and ECDSA did not run.

@@ -20,6 +20,15 @@ The follower sends the cancellations to the replica that received the requests. 
 
 `TestCreatesThatAFollowerHasFailedLeaveTheLeadersQueue` counts 94 starts without a caller without the fix.
 
+On real processes, 100 tenants sent 150 creates each to every replica for 10 s, and exited. We alternated the builds:
+
+| | another tenant's keys per second before the load | 5 to 8 s after it | queued after 8 s |
+|---|---|---|---|
+| Without the fix | 39; 38 | 6; 2 | 0, with 23 open sessions; 9,704 |
+| With it | 28; 35 | 33; 37 | 0; 0 |
+
+During the load, that tenant got at most two keys in each of these runs, at a load average of 270 to 440 on 32 cores. We did not trace that.
+
 ## Cost
 
 One small message per failed request. A retry keeps the request's position only if it arrives within 5 s.

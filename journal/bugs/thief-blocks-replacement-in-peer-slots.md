@@ -41,5 +41,17 @@ The rounds of attestations lack it, because one round serves all of a tenant's w
 
 - A replica verifies those three records once more.
 - A replica runs up to 64 objections, 64 other records, 512 redraws and one enrollment per tenant at once, where all four shared one bound. A tenant can have 11 more queues, and so more turns.
-- A call still waits for its first processor slot behind the thief's calls of the same method. Those only compute there.
 - A request that the local ledger refuses waits among the thief's calls of that method. That includes the repetition of an objection that is in effect, and one at a follower that is behind.
+
+## What stays open
+
+A call still waits for its first processor slot behind the thief's calls of the same method. Only computation precedes it there, but that is slow on a saturated replica. We ran 100 tenants with 150 creates each at every replica, on eight cores of a machine with a load average of 120 to 200. Each figure is one run.
+
+| | a revocation | a replacement | a replacement beside a thief's 500 refused ones per replica |
+|---|---|---|---|
+| This fix | 2.3 s | 11 s | **Exit 3 after 30 s** |
+| With a second pool of processor slots for the methods of the reserved slots (removed) | 3.1 s | 7.4 s | **Exit 3 after 30 s** |
+
+That the replacement waits at this slot is from reading. The second run's last error was the account's `memory` limit, which we did not trace. In an earlier run, the load generators shared the cluster's cores and the thief held the administrator's certificate, and revocations failed too.
+
+Left to try: verify an objection before its first slot, in a pool whose holders never take the event loop's mutex. That would not help the owner's reads, which carry nothing that the thief lacks. The bounds stay, because without them 100 tenants [stopped the referee](calls-within-their-quotas-stop-the-referee.md) for everyone. `TestKnownIssueOwnersReadWaitsBehindAThiefsCallsOfTheSameMethod` shows the order.

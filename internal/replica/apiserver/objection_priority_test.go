@@ -2,6 +2,8 @@ package apiserver_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/fuller-keyforge/keyforge/client"
 	"github.com/fuller-keyforge/keyforge/internal/replica/ledger/ledgertest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // startCalls makes count concurrent calls as tenant, each of which must end with expectedText.
@@ -94,5 +97,33 @@ func TestOtherMethodsOfAThiefDoNotPrecedeTheOwnersRead(t *testing.T) {
 		if duration := time.Since(startTime); duration > 5*computeDuration {
 			t.Errorf("the read ended after %v, expected at most %v", duration, 5*computeDuration)
 		}
+	})
+}
+
+// The fixture's barrier keeps its processor slot, so its delay stands for a saturated replica.
+func TestKnownIssueOwnersReadWaitsBehindAThiefsCallsOfTheSameMethod(t *testing.T) {
+	runVirtualService(t, func(t *testing.T, s *virtualService) {
+		const computeDuration = 100 * time.Millisecond
+		alice := s.connectTenantWithVault(t)
+		thieves := make([]*http.Client, 16*runtime.GOMAXPROCS(0)) // Each connection has a reserved slot.
+		for index := range thieves {
+			thieves[index] = s.newHTTPClient("alice", true)
+			s.postJSON(thieves[index], "/", "")
+		}
+		s.queueDelay.Store(int64(computeDuration))
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for _, thief := range thieves {
+			calls.Go(func() { s.postJSON(thief, keyforgev1.KeyforgeServiceGetSpendingKeyProcedure, "{}") })
+		}
+		time.Sleep(computeDuration / 2)
+		knownissue.Bug{Name: "thief-delays-first-processor-slot"}.ExpectFailure(t, func() error {
+			startTime := time.Now()
+			requireSuccess(t, selectError(alice.GetSpendingKey(t.Context())))
+			if duration := time.Since(startTime); duration > 5*computeDuration {
+				return fmt.Errorf("the read took %v, expected at most %v", duration, 5*computeDuration)
+			}
+			return nil
+		})
 	})
 }
