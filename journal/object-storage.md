@@ -30,7 +30,7 @@ A page was named by its start alone, so only `If-None-Match` kept [a late upload
 | option | outcome |
 |---|---|
 | Read the name, then write it | Undone: the late upload still replaced a verified page |
-| Write each page under both a plain and a unique name | At first rejected, because it doubles the storage. That left the loss until the selection, so it is now done until then |
+| Write each page under both a plain and a unique name | [Undone](bugs/late-upload-damages-archive-without-conditional-writes.md#an-attempt-that-was-undone): it doubles the storage, and the two releases disagreed about intact and damaged archives |
 | A random name per run, and a tree of runs | Rejected. Choosing the longest path needs the whole listing in memory, and a late upload from before a last resort can be the longest |
 | The end in the name | Not enough. Two branches can have pages with one start and end, and a reader cannot guess the name of an object that is not listed yet |
 | **The end and a digest in the name, and one head per page that names it** | Chosen |
@@ -39,7 +39,7 @@ A head is named by its page's start, so a reader finds an unlisted page through 
 
 A writer lists the latest head before each upload, and exits if that is ahead. This only saves duplicates: the tests hide all listings from both writers.
 
-Release 0.5.0 would silently ignore the new names, so the plain copies end only with the selection of version 7. A new archive of an upgraded ledger omits them before it has copied that selection, so replicas report their version with the secret, and two must agree.
+Release 0.5.0 would silently ignore the new names, so they start with the selection of version 7. A new archive of an upgraded ledger must use them before it has copied that selection, so replicas report their version with the secret, and two must agree.
 
 The cost is one listing per page, and one small object per page instead of one per eight. The numbers of uploads and of versions are unchanged.
 

@@ -16,12 +16,14 @@ A model that tested backups to object storage with real processes and a mock of 
 
 One attempt was undone. After that refusal, 5f8d9135 read each name and then wrote it without the header, for two more requests per page. The reproduction passed. But [a late upload then replaced a verified page](late-upload-damages-archive-without-conditional-writes.md), and a recorded backup permits erasures and pruning.
 
-Pages now have [unique names](../object-storage.md#names-without-conditional-writes). Only the plain copy for 0.5.0 is written conditionally, and without the header after status 501. That is safe now, because this release does not depend on the copy.
+A second attempt, with a unique name and a plain copy of each page, was [undone too](late-upload-damages-archive-without-conditional-writes.md#an-attempt-that-was-undone).
+
+From protocol version 7 on, pages have [unique names](../object-storage.md#names-without-conditional-writes), and no write is conditional.
 
 ## Test
 
-`TestServerThatRefusesConditionalWritesTakesABackup` fails without the fix. The script passes.
+`TestServerThatRefusesConditionalWritesTakesABackupAfterTheSelection` fails with plain names. The script passes.
 
 ## Cost
 
-One listing and one small object per page. Until the selection, such a server receives each page three times, and stores it twice.
+One listing and one small object per page. Until the selection, such a server takes no backup, as with 0.5.0, which must be able to restore those pages (`TestKnownIssueServerThatRefusesConditionalWritesStoresNothing`).

@@ -25,7 +25,7 @@ import (
 
 func TestObjectsThatAreNotListedYetAreNoDamage(t *testing.T) {
 	t.Parallel()
-	t.Run("with plain copies", func(t *testing.T) { testUnlistedObjects(t, protocol.Version6) })
+	t.Run("plain names", func(t *testing.T) { testUnlistedObjects(t, protocol.Version6) })
 	t.Run("unique names", func(t *testing.T) { testUnlistedObjects(t, protocol.Version7) })
 }
 
@@ -87,11 +87,9 @@ func TestNoObjectGetsManyVersionsAndTruncationIsStillFound(t *testing.T) {
 	for range maxVersionCount + 1 { // All but the first are restarts on an idle ledger.
 		requireNoError(t, extendArchive(t, f, bucket, replayed))
 	}
-	copied, lastPattern := server.DownloadObjects("archive/"), fmt.Sprintf("pages-%020d*", f.GetView().Size-1)
-	for _, lastPath := range protocoltest.Require(filepath.Glob(filepath.Join(copied, lastPattern))) {
-		server.DeleteObject("archive/" + filepath.Base(lastPath))
-		requireNoError(t, os.Remove(lastPath))
-	}
+	copied, lastName := server.DownloadObjects("archive/"), fmt.Sprintf("pages-%020d", f.GetView().Size-1)
+	server.DeleteObject("archive/" + lastName)
+	requireNoError(t, os.Remove(filepath.Join(copied, lastName)))
 	for _, files := range []archive.Files{bucket, openDirectory(f, copied)} {
 		if size, err := restoreArchive(t, f, files); !errors.Is(err, archive.ErrDamaged) || size != f.GetView().Size-1 {
 			t.Errorf("without its last page, %d entries restore from %s with error %v", size, files.Location, err)

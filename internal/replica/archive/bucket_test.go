@@ -47,7 +47,7 @@ func TestArchiveMovesBetweenADirectoryAndABucket(t *testing.T) {
 func TestOutageOfABucketIsNoDamageButAMissingObjectIs(t *testing.T) {
 	t.Parallel()
 	f, server := newFixture(), objectstoretest.StartServer(t)
-	requireNoError(t, extendArchive(t, f, openSelectedBucket(f, server, "archive"), kvtest.NewMemory()))
+	requireNoError(t, extendArchive(t, f, openBucket(f, server, time.Minute), kvtest.NewMemory()))
 	paths := protocoltest.Require(filepath.Glob(filepath.Join(server.DownloadObjects("archive/"), "pages-*")))
 	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if strings.HasSuffix(request.URL.Path, filepath.Base(paths[3])) {
@@ -80,22 +80,10 @@ func TestCheckReadsNewPagesAndABoundedPartOfTheOthers(t *testing.T) {
 		f.IssueKey(fmt.Sprint(index), group.Ed25519)
 	}
 	bucket, progress := openBucket(f, server, time.Minute), new(archive.CheckProgress)
-	extendBucket := func() { // Each page is one object, as in an archive of release 0.5.0.
-		requireNoError(t, extendArchive(t, f, bucket, replayed))
-		directory := server.DownloadObjects("archive/")
-		for _, pattern := range []string{"heads-*", "pages-*-*"} {
-			for _, path := range protocoltest.Require(filepath.Glob(filepath.Join(directory, pattern))) {
-				server.DeleteObject("archive/" + filepath.Base(path))
-			}
-		}
-		headPath := filepath.Join(directory, "head.json")
-		requireNoError(t, os.WriteFile(headPath, fmt.Appendf(nil, `{"size":%d}`, f.GetView().Size), 0o600))
-		server.UploadFiles("archive/", headPath)
-	}
-	extendBucket()
-	requireNoError(t, bucket.CheckPages(t.Context(), f.GetView(), progress))
+	requireNoError(t, errors.Join(extendArchive(t, f, bucket, replayed),
+		bucket.CheckPages(t.Context(), f.GetView(), progress)))
 	f.IssueKey("new", group.Ed25519)
-	extendBucket()
+	requireNoError(t, extendArchive(t, f, bucket, replayed))
 	var readCount atomic.Int32
 	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if strings.Contains(request.URL.Path, "pages-") {

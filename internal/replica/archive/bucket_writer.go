@@ -12,8 +12,8 @@ import (
 )
 
 // bucketWriter stores each page as a file of its own, because an object cannot grow, and then a head that names it.
-// Those names are unique, so that no upload can replace a page. Until protocol version 7, a copy with the plain name
-// precedes the head, because a rollback to release 0.5.0 reads only those.
+// From protocol version 7 on, those names are unique, so that no upload can replace a page. Until then they are plain
+// and written conditionally, because a rollback to release 0.5.0 must be able to read them.
 type bucketWriter struct {
 	files     Files
 	bucket    Bucket
@@ -67,73 +67,38 @@ func (w *bucketWriter) ResumeArchive(ctx context.Context, rebuilder *ledger.Rebu
 			end.fileName, w.bucket)
 	}
 	if w.rebuilder, resumed.writer = rebuilder, w; end.headSize < end.size { // A crash has left the head behind.
-		err = w.describeConflict(w.completeLastFile(ctx, &end))
+		err = w.writeHead(ctx, end.fileStart, end.size, end.fileName)
 	}
 	return resumed, err
 }
 
-func (w *bucketWriter) needsPlainCopies() bool {
-	return max(w.files.ProtocolVersion, w.rebuilder.GetView().GetProtocolVersion()) < protocol.Version7
-}
-
-// completeLastFile repeats the writes that follow the upload of the file at which a scan has ended.
-func (w *bucketWriter) completeLastFile(ctx context.Context, end *archiveEnd) error {
-	if end.hasPlainName() || !w.needsPlainCopies() {
-		return w.writeHead(ctx, end.fileStart, end.size, end.fileName)
-	}
-	if file, _ := parseNumberedName(end.fileName); file.number < end.fileStart { // Plain files must not overlap.
-		return w.storePage(ctx, &end.lastPage)
-	}
-	content, err := w.bucket.ReadObject(ctx, end.fileName)
-	if err != nil {
-		return err
-	}
-	return w.completeFile(ctx, end.fileStart, end.size, end.fileName, content)
-}
-
-// completeFile follows the upload of content as fileName.
-func (w *bucketWriter) completeFile(ctx context.Context, start, size uint64, fileName string, content []byte) error {
-	if w.needsPlainCopies() {
-		if err := w.bucket.CreateObject(ctx, formatFileName(start), content); err != nil {
-			return err
-		}
-	}
-	return w.writeHead(ctx, start, size, fileName)
-}
-
 // WritePage implements PageWriter. The page is durable once it returns.
-func (w *bucketWriter) WritePage(page *Page) error {
-	return w.describeConflict(w.storePage(w.ctx, page))
-}
-
-func (w *bucketWriter) storePage(ctx context.Context, page *Page) error {
-	if err := w.requireNoLaterHead(ctx, page.Start); err != nil {
-		return err
-	}
+func (w *bucketWriter) WritePage(page *Page) (err error) {
 	frames, content := encodeFileStart(w.files.Genesis, w.files.Key)
 	content = frames.appendPage(content, page)
-	name := formatUniqueName(page, content)
-	if err := w.bucket.WriteObject(ctx, name, content); err != nil {
-		return err
+	name := formatFileName(page.Start)
+	if max(w.files.ProtocolVersion, w.rebuilder.GetView().GetProtocolVersion()) < protocol.Version7 {
+		err = w.bucket.CreateObject(w.ctx, name, content)
+	} else if err = w.requireNoLaterHead(page.Start); err == nil {
+		name = formatUniqueName(page, content)
+		err = w.bucket.WriteObject(w.ctx, name, content)
 	}
-	return w.completeFile(ctx, page.Start, page.GetEnd(), name, content)
-}
-
-func (w *bucketWriter) describeConflict(err error) error {
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("another process is extending the archive in %s: %w", w.bucket, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return w.writeHead(w.ctx, page.Start, page.GetEnd(), name)
 }
 
 // requireNoLaterHead returns fs.ErrExist if the latest head is for entries from start on. It can miss a writer that is
 // only one upload ahead, whose page then overlaps this one's.
-func (w *bucketWriter) requireNoLaterHead(ctx context.Context, start uint64) error {
-	number, err := listFunc(w.bucket.ListObjects).findFirstNumber(ctx, headsFilePrefix, 1)
+func (w *bucketWriter) requireNoLaterHead(start uint64) error {
+	number, err := listFunc(w.bucket.ListObjects).findFirstNumber(w.ctx, headsFilePrefix, 1)
 	if number == 0 || math.MaxUint64-number < start {
 		return err
 	}
-	head, _, err := w.files.readHead(ctx, formatNumberedName(headsFilePrefix, number))
+	head, _, err := w.files.readHead(w.ctx, formatNumberedName(headsFilePrefix, number))
 	if head.Size > start {
 		return fs.ErrExist
 	}

@@ -64,8 +64,6 @@ type archiveEnd struct {
 	fileName        string
 	frames          frameChain
 	lastRecord      []byte
-	// lastPage omits the entries that an earlier file has supplied.
-	lastPage Page
 	// headSize is the size that the head expects.
 	headSize uint64
 	// nextStart is that of the first listed file that the scan has not reached, or 0 if it is complete.
@@ -146,16 +144,12 @@ func (s *archiveScan) scanFiles(
 	return s.headDamage
 }
 
-// selectFiles keeps one file for each start: that which its head names, or else the first. It reads no head for a file
-// whose only alternative is its plain copy.
+// selectFiles keeps one file for each start: that which its head names, or else the first.
 func (s *archiveScan) selectFiles(ctx context.Context, files []numberedFile) (selected []numberedFile, _ error) {
-	for index, file := range files {
+	for _, file := range files {
 		s.expectedSize = max(s.expectedSize, file.end)
 		if len(selected) == 0 || selected[len(selected)-1].number != file.number {
 			selected = append(selected, file)
-		} else if previous := files[index-1]; previous.end == 0 && previous.byteCount == file.byteCount &&
-			(index+1 == len(files) || files[index+1].number != file.number) {
-			selected[len(selected)-1] = file
 		} else if head, _, err := s.readHead(ctx, formatHeadName(file.number)); err != nil {
 			return nil, err
 		} else if head.File == file.name {
@@ -291,7 +285,7 @@ func (f Files) scanFile(
 			}
 			page.dropEntriesBefore(end.size)
 		}
-		if next.size, next.lastPage = page.GetEnd(), *page; len(page.Entries) > 0 {
+		if next.size = page.GetEnd(); len(page.Entries) > 0 {
 			next.lastRecord = bytes.Clone(page.Entries[len(page.Entries)-1].Record)
 		}
 		if err := visit(page); err != nil {

@@ -72,25 +72,30 @@ func requireContinuation(t *testing.T, f *ledgertest.Fixture, files archive.File
 	requireRestoredSize(t, f, files, f.GetView().Size)
 }
 
-func TestPlainCopiesEndWithTheSelection(t *testing.T) {
+func TestServerThatRefusesConditionalWritesTakesABackupAfterTheSelection(t *testing.T) {
 	t.Parallel()
 	f, server, replayed := newFixture(), objectstoretest.StartServer(t), kvtest.NewMemory()
 	bucket := openBucket(f, server, time.Minute)
 	f.CommitBody(f.SignAction(&record.SetProtocolVersion{Version: protocol.Version7}))
 	requireNoError(t, extendArchive(t, f, bucket, replayed))
-	selectionSize := f.GetView().Size
+	names := protocoltest.Require(filepath.Glob(filepath.Join(server.DownloadObjects("archive/"), "pages-*")))
+	if expected := fmt.Sprintf("pages-%020d", f.GetView().Size-1); filepath.Base(names[len(names)-1]) != expected {
+		t.Errorf("the files up to the selection are %v, expected plain names up to %s", names, expected)
+	}
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Header.Get("If-None-Match") != "" {
+			response.WriteHeader(http.StatusNotImplemented)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
 	f.CommitBody(f.SignAction(record.NewChangeAuthority(f.GetView().GetAuthority())))
 	requireContinuation(t, f, bucket, replayed)
-	requireRestoredSize(t, f, downloadPlainFiles(f, server, "archive"), selectionSize)
+	requireContinuation(t, f, openSelectedBucket(f, server, "new"), kvtest.NewMemory())
 }
 
 func TestLateUploadLosesNoEntry(t *testing.T) {
 	t.Parallel()
-	t.Run("before the selection", func(t *testing.T) { testLateUpload(t, protocol.Version6) })
-	t.Run("after the selection", func(t *testing.T) { testLateUpload(t, protocol.Version7) })
-}
-
-func testLateUpload(t *testing.T, version protocol.Version) {
 	server := objectstoretest.StartServer(t)
 	for name, test := range map[string]struct {
 		lateCount uint64
@@ -99,7 +104,6 @@ func testLateUpload(t *testing.T, version protocol.Version) {
 		"shorter-fork": {1, true}, "equal-fork": {2, true}, "longest-fork": {7, true}} {
 		f, lateLedger, replayed := newFixture(), newFixture(), kvtest.NewMemory()
 		bucket, lateBucket := openSelectedBucket(f, server, name), openSelectedBucket(f, server, name+"-late")
-		bucket.ProtocolVersion, lateBucket.ProtocolVersion = version, version
 		commonSize := f.GetView().Size
 		extended, late := resumeArchive(t, bucket, replayed), resumeArchive(t, lateBucket, kvtest.NewMemory())
 		requireNoError(t, errors.Join(appendEntries(f, extended, commonSize-1), appendEntries(f, late, commonSize-1)))
@@ -112,7 +116,7 @@ func testLateUpload(t *testing.T, version protocol.Version) {
 		requireNoError(t, errors.Join(appendEntries(f, extended, 2), appendEntries(f, extended, 3),
 			appendEntries(lateLedger, late, test.lateCount)))
 		server.UploadFiles(name+"/", protocoltest.Require(filepath.Glob(filepath.Join(
-			server.DownloadObjects(name+"-late/"), fmt.Sprintf("pages-%020d*", commonSize))))...)
+			server.DownloadObjects(name+"-late/"), fmt.Sprintf("pages-%020d*", commonSize))))[0])
 		requireRestoredSize(t, f, bucket, expectedSize)
 		copied := openDirectory(f, server.DownloadObjects(name+"/"))
 		requireContinuation(t, f, bucket, replayed)
@@ -122,11 +126,6 @@ func testLateUpload(t *testing.T, version protocol.Version) {
 
 func TestSecondWriterLosesNoEntry(t *testing.T) {
 	t.Parallel()
-	t.Run("before the selection", func(t *testing.T) { testSecondWriter(t, protocol.Version6) })
-	t.Run("after the selection", func(t *testing.T) { testSecondWriter(t, protocol.Version7) })
-}
-
-func testSecondWriter(t *testing.T, version protocol.Version) {
 	f, server := newFixture(), objectstoretest.StartServer(t)
 	issueKeys(f, "vault", 6)
 	// Each writer stores pages with these numbers of entries, and the second one's heads replace the first one's.
@@ -134,7 +133,6 @@ func testSecondWriter(t *testing.T, version protocol.Version) {
 		{{1, 9, 2}, {1, 2, 2}}, {{4, 4}, {5, 5}}} {
 		prefix := fmt.Sprint("archive-", index)
 		bucket, stores := openSelectedBucket(f, server, prefix), [2]kv.Store{kvtest.NewMemory(), kvtest.NewMemory()}
-		bucket.ProtocolVersion = version
 		writers := [2]*archive.Archive{resumeArchive(t, bucket, stores[0]), resumeArchive(t, bucket, stores[1])}
 		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 			if request.Header.Get("If-None-Match") != "" { // To ignore the condition, which the signature covers.

@@ -14,7 +14,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -194,14 +193,12 @@ func (b *Bucket) WriteObject(ctx context.Context, name string, content []byte) e
 }
 
 // CreateObject is WriteObject, but returns an error that wraps fs.ErrExist if the object has another content. A server
-// that ignores or refuses conditional writes replaces it instead.
+// that ignores conditional writes replaces it instead, and one that refuses them stores nothing.
 func (b *Bucket) CreateObject(ctx context.Context, name string, content []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	err := b.putObject(ctx, name, content, options)
-	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusNotImplemented {
-		return b.WriteObject(ctx, name, content)
-	} else if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
+	if errors.Is(err, fs.ErrExist) { // The response to an earlier attempt may have been lost.
 		if stored, readErr := b.ReadObject(ctx, name); readErr != nil || bytes.Equal(stored, content) {
 			return readErr
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fuller-keyforge/keyforge/internal/node/eventloop"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol/protocoltest"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 // pipeListener accepts in-memory connections, which allow virtual time.
@@ -210,4 +211,58 @@ func TestStatus404OfAGatewayIsRepeatedForAnUnlistedObject(t *testing.T) {
 	if _, err := bucket.ReadObject(t.Context(), "page"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a permanent status 404 has the error %v, expected fs.ErrNotExist", err)
 	}
+}
+
+// Archives use CreateObject only below protocol version 7.
+func TestKnownIssueServerThatRefusesConditionalWritesStoresNothing(t *testing.T) {
+	bucket := openMockBucket(t, time.Minute, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch {
+		case request.Header.Get("If-None-Match") != "":
+			sendErrorCode(response, http.StatusNotImplemented, "NotImplemented")
+		case request.URL.Query().Has("list-type"):
+			sendListing(response)
+		case request.Method != http.MethodPut:
+			sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
+		}
+	})
+	if err := bucket.WriteObject(t.Context(), "other", []byte("content")); err != nil {
+		t.Fatalf("an unconditional write has the error %v", err)
+	}
+	knownissue.Bug{Name: "bucket-without-conditional-writes-takes-no-backup"}.ExpectFailure(t, func() error {
+		return bucket.CreateObject(t.Context(), "page", []byte("content"))
+	})
+}
+
+// Archives use CreateObject only below protocol version 7.
+func TestKnownIssueLateUploadReplacesAnObjectWithoutConditionalWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Value
+		handle := func(response http.ResponseWriter, request *http.Request) {
+			content, _ := io.ReadAll(request.Body)
+			switch {
+			case request.Method == http.MethodPut:
+				if string(content) == "first" {
+					time.Sleep(time.Minute)
+				}
+				stored.Store(string(content))
+			case request.URL.Query().Has("list-type"):
+				sendListing(response)
+			default:
+				sendErrorCode(response, http.StatusNotFound, "NoSuchKey")
+			}
+		}
+		firstErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("first"))
+		secondErr := openMockBucket(t, time.Second, handle).CreateObject(t.Context(), "page", []byte("second"))
+		time.Sleep(2 * time.Minute)
+		if !errors.Is(firstErr, ErrUnavailable) || secondErr != nil {
+			t.Fatalf("the creates have the errors %v and %v, expected a timeout and none", firstErr, secondErr)
+		}
+		knownissue.Bug{Name: "late-upload-damages-bucket"}.ExpectFailure(t, func() error {
+			if content := stored.Load(); content != "second" {
+				return fmt.Errorf("the object holds %q, expected the acknowledged content", content)
+			}
+			return nil
+		})
+	})
 }
