@@ -20,9 +20,11 @@ At first it did so under `--follow` too. One passing failure then ended the back
 
 A following archive now stays, and waits a minute, then an hour, and then twice as long each time, up to a day. It goes on copying while only its records fail. The delay is not in the certificate's source, because an hour is too long for an SDK that signs.
 
+At first only an hour without a failure reset that delay. A model that tested it saw a command fail once, sign a record, fail again, and then wait an hour. A record's signature now resets the records' delay, unless the certificate's command fails at its submission: with `--key`, that can be another device (`TestSignatureOfAnotherKeyKeepsTheCertificatesBackoff`). A certificate signs once a day, so its delay needs no such reset.
+
 ## Test
 
-`TestCertificateCommandIsRepeatedOnlyAfterItsTimeout` and `TestFollowingArchiveOutlastsAFailedCommandAndRarelyRepeatsIt` in `internal/replica/archive/archiver` fail without the fixes.
+`TestCertificateCommandIsRepeatedOnlyAfterItsTimeout`, `TestSuccessfulSignatureResetsTheBackoff` and `TestFollowingArchiveOutlastsAFailedCommandAndRarelyRepeatsIt` in `internal/replica/archive/archiver` fail without the fixes.
 
 ## Cost
 

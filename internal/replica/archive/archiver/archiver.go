@@ -279,6 +279,9 @@ func (a *Archiver) recordContinuously(ctx context.Context) error {
 }
 
 func (a *Archiver) handleRecordResult(size uint64, err error) {
+	if !errors.Is(err, identity.ErrCertificateCommand) { // The record is signed, and no command has failed or timed out.
+		a.recordBackoff.resetDelay()
+	}
 	switch {
 	case isCommandFailure(err):
 		a.recordBackoff.addFailure(err)

@@ -107,3 +107,64 @@ func TestFollowingArchiveOutlastsAFailedCommandAndRarelyRepeatsIt(t *testing.T) 
 		})
 	}
 }
+
+// intermittentSigner fails every second signature, and records the times of those.
+type intermittentSigner struct {
+	signature.Signer
+	callCount    int
+	failureTimes []time.Time
+}
+
+func (s *intermittentSigner) SignDigest(digest [32]byte) (signature.Signature, error) {
+	if s.callCount++; s.callCount%2 == 1 {
+		s.failureTimes = append(s.failureTimes, time.Now())
+		return signature.Signature{}, errors.New("the device is busy")
+	}
+	return s.Signer.SignDigest(digest)
+}
+
+func TestSuccessfulSignatureResetsTheBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicas()
+		r.dropsRecords = true // The archive keeps needing a signature.
+		r.retireEpoch()
+		key := &intermittentSigner{Signer: protocoltest.NewKey(r.Genesis.Administrators[0].Name)}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute+30*time.Second)
+		defer cancel()
+		err := archiver.New(archiver.Options{Replicas: r, Genesis: r.Genesis, Archive: r.memory.Archive, Key: key,
+			CheckStorage: func(context.Context, *ledger.View) error { return nil }, Timeout: time.Hour,
+			Logger: slog.New(slog.DiscardHandler)}).FollowLedger(ctx)
+		if ctx.Err() == nil || len(key.failureTimes) != 4 {
+			t.Errorf("FollowLedger returned %v after failures at %v, expected 4 at intervals of a minute", err,
+				key.failureTimes)
+		}
+	})
+}
+
+// failingSubmission fails each record's submission with the error of the certificate's command.
+type failingSubmission struct {
+	*replicas
+	submitCount int
+}
+
+func (s *failingSubmission) SubmitBackupRecord(context.Context, int, []byte) error {
+	s.submitCount++
+	return fmt.Errorf("%w: wrong PIN", identity.ErrCertificateCommand)
+}
+
+// With --key, the record's key and the certificate's can be on different devices.
+func TestSignatureOfAnotherKeyKeepsTheCertificatesBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &failingSubmission{replicas: newReplicas()}
+		r.retireEpoch()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		err := archiver.New(archiver.Options{Replicas: r, Genesis: r.Genesis, Archive: r.memory.Archive,
+			CheckStorage: func(context.Context, *ledger.View) error { return nil }, Timeout: time.Hour,
+			Key:    protocoltest.NewKey(r.Genesis.Administrators[0].Name),
+			Logger: slog.New(slog.DiscardHandler)}).FollowLedger(ctx)
+		if ctx.Err() == nil || r.submitCount != 2 {
+			t.Errorf("FollowLedger returned %v after %d submissions, expected 2", err, r.submitCount)
+		}
+	})
+}

@@ -48,6 +48,13 @@ func (b *commandBackoff) addFailure(err error) {
 		"error", err)
 }
 
+// resetDelay follows a successful command, which has shown that the PIN is correct.
+func (b *commandBackoff) resetDelay() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.retryTime = time.Time{}
+}
+
 func (b *commandBackoff) getRemainingDelay() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
