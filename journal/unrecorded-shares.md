@@ -59,6 +59,8 @@ A test on real processes saw retired operators ask to keep their key files again
 
 ## What remains
 
+An operator outside the key's committees [applies case 1 late](bugs/former-members-keep-shares-after-reshare.md).
+
 Case 1 does not wait for a backup or for the new members. Until they have stored the reshare, the key rests on the ledger's previous generation, as it does without any unrecorded share.
 
 If two lost branches have reshared a key at the same generation and ledger index, operators export both sharings, and `share combine` cannot tell them apart by any field. That follows from reading, and was not run.

@@ -1,12 +1,14 @@
 package restorer_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fuller-keyforge/keyforge/internal/replica/referee/refereetest"
 	"github.com/fuller-keyforge/keyforge/internal/spec/message"
 	"github.com/fuller-keyforge/keyforge/internal/spec/protocol"
+	"github.com/fuller-keyforge/keyforge/internal/testbed/knownissue"
 )
 
 func TestReplayKeepsTheSharesOfALostRedraw(t *testing.T) {
@@ -97,4 +99,35 @@ func TestOutcomeOfTheLostBranchFromOneReplicaDropsNoLostShare(t *testing.T) {
 		t.Fatal("no operator has received the outcome of the lost branch")
 	}
 	f.RequireSharing(f.exportAllGenerations(publicKey), publicKey, lostGeneration, 4)
+}
+
+func TestKnownIssueFormerMemberKeepsALostShareAfterAReshare(t *testing.T) {
+	f := startFixture(t, refereetest.Options{OperatorCount: 10})
+	publicKey, backup := f.createKey("vault"), f.TakeBackup()
+	for range 4 {
+		f.redrawKey("vault")
+	}
+	f.Loop.Advance(time.Minute)
+	f.RestoreBackup(backup)
+	f.AcceptLoss()
+	f.Loop.Advance(time.Minute)
+	f.redrawKey("vault")
+	f.Loop.Advance(10 * time.Minute)
+	countShares := func() (shareCount int) {
+		for id := range f.Operators {
+			shareCount += f.countUnconfirmedShares(protocol.OperatorID(id), publicKey)
+		}
+		return shareCount
+	}
+	knownissue.Bug{Name: "former-members-keep-shares-after-reshare"}.ExpectFailure(t, func() error {
+		if shareCount := countShares(); shareCount > 0 {
+			return fmt.Errorf("operators export %d unrecorded shares after the reshare", shareCount)
+		}
+		return nil
+	})
+	for id := range f.Operators {
+		f.RestartOperator(protocol.OperatorID(id))
+	}
+	f.Loop.Advance(time.Minute)
+	f.RequireEqual("the count of unrecorded shares after a restart", countShares(), 0)
 }
