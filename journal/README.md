@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their figur
 | [admission-controller](admission-controller.md) | A limit that follows completed work, also with slow disks, timers and stalled tenants | [admission-goal](admission-goal.md) |
 | [admission-goal](admission-goal.md) | A limit that also finds one slow machine, and ignores pauses | |
 | [admission-goodput](admission-goodput.md) | Longer goals for liars' timers and busy replicas, and three controllers that lost | |
+| [cost-of-the-later-fixes](cost-of-the-later-fixes.md) | Rates and latencies with the bounds, receipts and stored audits | |
 | [scenarios-after-speed](scenarios-after-speed.md) | A limit that follows slow commits, and outlasts the onset of slow members | |
 | [waiting-sessions](waiting-sessions.md) | Speculation, and sessions that wait for a slow member | [admission-controller](admission-controller.md) |
 | [separate-machines](separate-machines.md) | The scheduler and cheaper disputes with 2-core replicas | |

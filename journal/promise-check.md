@@ -563,3 +563,7 @@ responses and 152 faults. This file at bc3c82c describes it. None of its three f
 - Full or corrupt disks, clock jumps, and operators that lose power during the disaster, which can lose the last keys.
 - Admission, retirement, moved replicas, key replacement, certificate rotation, revocation, delayed enrollment,
   recovery from intact disks, upgrades, bulk creation and the console.
+
+## Two replicas that stay away
+
+The outage `two_replicas_away` expected a key from three replicas, by the rejoin that [was undone](rejoin-without-all-replicas.md). It is now `two_replicas_lost`, which checks R7 as the manual states it: the other two start with empty disks. The stronger expectation remains as an expected failure of the replication's tests.

@@ -93,7 +93,8 @@ func (c *clientInvocation) enrollSpendingKey(
 		// Only a first enrollment continues.
 		status, err = c.client.GetSpendingKey(ctx)
 		if chain := c.client.GetTrustedChain(); err != nil && (chain == nil || chain.IsPending) {
-			return nil, fmt.Errorf("%w; if this is no first enrollment: %s", err, replaceErr.Error())
+			return nil, fmt.Errorf("%w; this attempt has changed nothing, so repeat it now; if this is no first enrollment: %s",
+				err, replaceErr.Error())
 		} else if err != nil || status.GetRecoveryKey() != "" {
 			return nil, replaceErr
 		}

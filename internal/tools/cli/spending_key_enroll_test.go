@@ -110,6 +110,9 @@ func TestFirstEnrollmentDuringAnIntermittentOutageCanBeRepeated(t *testing.T) {
 	if !errors.Is(err, context.Canceled) || errors.Is(err, client.ErrConflict) {
 		t.Errorf("the error is %v, expected that of the unanswered read instead of a refusal", err)
 	}
+	if !strings.Contains(err.Error(), "repeat it now") {
+		t.Errorf("the error is %v, expected the phrase by which docs/leaked-key.md tells that no link is in effect", err)
+	}
 }
 
 func TestReplacementWithApproversIsSentDuringAnOutage(t *testing.T) {

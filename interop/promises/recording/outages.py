@@ -11,7 +11,7 @@ from recording.threads import AbortedRunError
 from recording.vault_load import VaultLoad
 
 OUTAGE_KINDS = {
-    "two_replicas_away": "three or five replicas are down for over 30 s, and two of them stay away",
+    "two_replicas_lost": "three or five replicas are down for over 30 s, and two of them return with empty disks",
     "lost_pool": "all honest operators are down for longer than repair.lost_after, and three stay away",
     "returning_machine": "a replica's machine is replaced, and the old one starts again",
     "first_disks": "two replicas start on their disks from before every disaster and every replacement of a key",
@@ -43,14 +43,16 @@ class Outages:
         if not self.run.expect_condition(promise, f"a key is issued {situation}", get_problem):
             raise AbortedRunError
 
-    def keep_two_replicas_away(self) -> None:
+    def lose_two_replicas(self) -> None:
         nodes = self.generator.sample(self.cluster.replicas, self.generator.choice([3, 5]))
-        fault = self.run.record_fault("two_replicas_away", nodes)
+        fault = self.run.record_fault("two_replicas_lost", nodes)
         kill_nodes(nodes)
         time.sleep(REPLICA_OUTAGE_SECONDS)
         start_nodes(nodes[2:])
-        self.expect_new_key("R7", f"while {fault.nodes[:2]} stay away")
+        for node in nodes[:2]:
+            node.replace_disk()
         start_nodes(nodes[:2])
+        self.expect_new_key("R7", f"once {fault.nodes[:2]} have started with empty disks")
         self.run.wait_for_readiness(self.cluster.replicas, "the return of two replicas")
         fault.end = time.time()
 
@@ -109,7 +111,7 @@ class Outages:
     def run_outage(self, kind: str) -> None:
         self.run.wait_for_readiness(self.cluster.replicas + self.run.list_honest_operators(), "the last fault")
         {
-            "two_replicas_away": self.keep_two_replicas_away,
+            "two_replicas_lost": self.lose_two_replicas,
             "lost_pool": self.stop_pool,
             "returning_machine": self.return_old_machine,
             "first_disks": self.restore_first_disks,
