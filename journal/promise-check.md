@@ -567,3 +567,11 @@ responses and 152 faults. This file at bc3c82c describes it. None of its three f
 ## Two replicas that stay away
 
 The outage `two_replicas_away` expected a key from three replicas, by the rejoin that [was undone](rejoin-without-all-replicas.md). It is now `two_replicas_lost`, which checks R7 as the manual states it: the other two start with empty disks. The stronger expectation remains as an expected failure of the replication's tests.
+
+## The review of the extension
+
+A model that wrote none of it ran five new seeds. Four passed, and 9101 met the outage above. It judged `repair.min_generation_age = "1s"` weaker, because no run could then notice a rotation of the pool that obeys the limit of 90 days. The default is restored, so a duplicated operator's second epoch can cause the report of seed 7006 again. These remain:
+
+- A policy change since the tool's read excuses any refusal of approvals, also of those for the new policy.
+- After an aborted run, the checker takes an old copy for the final ledger, and reports false violations.
+- It reports an enrollment that a recovery has canceled as an unjustified refusal.

@@ -916,3 +916,15 @@ Nobody reviewed `witnessmodel/start_test.go`, or the tests that the last fixes o
 |---|---|
 | `TestCallThatOverlapsAResetIsSavedWithoutTheReferee` | Its hook also holds a [hedged copy](bugs/hedged-read-outruns-a-test-hook.md) of the read. The assertions are unchanged |
 | `TestOfflineMachineWithoutBindingsSignsUntilTheTenantHasOne` | Its last step runs without witnesses, where the SDK itself must refuse. `TestReplacementFailsIfTheLeaderOmitsItsBinding` keeps the ledger's refusal |
+
+## Reviews of the later changes
+
+Models that had not written them read the tests that the later fixes changed. They found these weaker, and they are not restored:
+
+- The simulation's `hasForkedTime` exempts a replica for any new entry with a forked command's time, whatever its body. That applies only to a fork before a recovery.
+- `discardIfPruned` also excuses a dealing that was stored in time, and pruned before it was sent. `discardReceivedCheats` excuses every disk loss of a holder, so the simulation does not check the copies.
+- In `TestReturnedLinkVoidsTheApprovalOfAnUnlistedApprover`, `IsReturned` no longer decides the result. The tests' links are bound by default, so they cover less of `checkLinkDate`. The test of a false link 0 no longer checks that the SDK fails.
+- `TestBranchSwitchContinuesAfterARestartAndDropsNoShare` no longer checks the deletion of a copy that is derived again.
+- The fixture's `WaitForVerdict` calls `RunBlocking` itself, so it does not show that the real backend does.
+
+Nobody has reviewed the three restored tests of replaced machines, the comparison of keys in `received_cheats.go`, or the promise check's `two_replicas_lost`.
