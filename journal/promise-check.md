@@ -171,7 +171,7 @@ Each run below was made once, on 32 shared cores with a load between 50 and 150.
 | B | `C7/unjustified-refusal` of a first enrollment | [A bug](bugs/first-enrollment-is-refused-during-an-outage.md), which is fixed |
 | C | The last export of the ledger failed with a TLS error | The tool's error. It used a kept connection to a replica that the second last resort had killed. It now opens a new one |
 | D | `C7/unjustified-refusal` of approvals for an earlier policy epoch | The refusal was right: the tool had approved under a policy that was replaced 5 s earlier. **The new rule was changed after it fired:** a change of the policy now justifies a refusal from the tool's read of that policy on, instead of from its approval |
-| E | `L9/expectation`: one operator kept two epochs | It ran twice during `rotate-pool`, and registered epochs 4 and 5 within 0.2 s. Three keys of generation 3 were reshared in between, so the [documented limit](../docs/operators.md#limits-on-rotations) kept epoch 4 for 90 days. **Runs now set `repair.min_generation_age` to 1 s,** and the expectation is unchanged |
+| E | `L9/expectation`: one operator kept two epochs | It ran twice during `rotate-pool`, and registered epochs 4 and 5 within 0.2 s. Three keys of generation 3 were reshared in between, so the [documented limit](../docs/operators.md#limits-on-rotations) kept epoch 4 for 90 days. Runs then set `repair.min_generation_age` to 1 s, which [a review undid](#the-review-of-the-extension) |
 | F | A plant raised an exception | The tool's error: it paired a Bitcoin address with an Ed25519 key. The same history now reports all 110 |
 | G | Two plants were missed | Both plants were corrected, and the same history now reports all 107. That of `B4b` had no session ID, like a cheat of that run's lying runner, and so got a label |
 
